@@ -31,6 +31,7 @@ def root(tmp_path):
     root = tmp_path / "root"
     subprocess.run([program("mmdebstrap"), "--variant=apt", include, "bookworm", root], check=True)
     shutil.copy(package, root / "basin.deb")
+    shutil.copy(package.parent / "next" / package.name, root / "next.deb")
     return root
 
 
@@ -97,6 +98,32 @@ def test_every_role_runs_as_a_service_and_comes_back_after_a_kill_and_a_reboot(r
         pid = "systemctl show --value --property=MainPID basin-dam@north"
         assert shell(f"kill -HUP $({pid}); sleep 1; {pid}") not in (None, "0\n")
         join_a_witness(shell)
+        assert shell("systemctl disable --now basin-witness@w2; dpkg --install /next.deb")
+
+    with booted(root) as shell:
+        change_the_wire_format(shell)
+        # A package whose program does not run must not keep the nodes from starting.
+        assert shell("rm /usr/bin/basin; cp /bin/false /usr/bin/basin; echo done")
+        assert shell("/var/lib/dpkg/info/basin.postinst configure") is None
+        assert shell("basin --version; dpkg --remove basin; ! test -e /usr/lib/basin")
+
+
+def change_the_wire_format(shell):
+    def programs():
+        units = "'basin-station@*' basin-witness@w1 'basin-relay@*'"
+        pids = shell(f"systemctl show --value --property=MainPID {units}").split()
+        return {pid: shell(f"stat -L -c %i /proc/{pid}/exe") for pid in pids}
+
+    old, new = shell("ls -v /usr/lib/basin/wire-*/basin").split()
+    wait_for_a_good_level(shell)
+    before = programs()
+    assert list(before.values()) == [shell(f"stat -c %i {old}")] * 5
+    version = Path(new).parent.name.removeprefix("wire-")
+    assert shell(f"{old} set /var/lib/basin --wire-version {version}") is not None
+    after = dict.fromkeys(before, shell(f"stat -c %i {new}"))
+    wait_for("the new program", lambda: programs() == after)
+    assert shell("basin watch /var/lib/basin | head -n 4 | wc -l") == "4\n"
+    wait_for_a_good_level(shell)
 
 
 def join_a_witness(shell):

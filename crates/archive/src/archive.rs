@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use crate::metrics::Sample;
 use crate::present::Rounds;
 use crate::reports::Reports;
+use crate::retention::Retention;
 use crate::rosters::Chain;
 use crate::standing::Standing;
 use crate::store::MissedProofs;
@@ -85,7 +86,8 @@ struct Shared {
     missed: MissedProofs,
     reports: Reports,
     status: Mutex<Arc<Status>>,
-    process_warnings: Mutex<Vec<String>>,
+    process_warnings: Mutex<BTreeMap<&'static str, Vec<String>>>,
+    retention: Retention,
     standing: Standing,
     rounds: Rounds,
     conflicts: AtomicU64,
@@ -111,6 +113,7 @@ impl Archive {
             voucher: Mutex::default(),
             status: Mutex::default(),
             process_warnings: Mutex::default(),
+            retention: Retention::new(),
             standing: Standing::default(),
             rounds: Rounds::default(),
             conflicts: AtomicU64::new(0),
@@ -221,14 +224,15 @@ impl Archive {
         lock(&self.0.voucher).clone()
     }
 
-    /// Warnings about the whole process, which every later status shows too.
-    pub fn set_process_warnings(&self, warnings: Vec<String>) {
-        *lock(&self.0.process_warnings) = warnings;
+    /// Warnings about the whole process, which every later status shows too. They replace the last on
+    /// their subject.
+    pub fn set_process_warnings(&self, subject: &'static str, warnings: Vec<String>) {
+        lock(&self.0.process_warnings).insert(subject, warnings);
     }
 
     /// Cheap, and wakes nobody.
     pub fn publish_status(&self, mut status: Status) {
-        status.warnings.extend_from_slice(&lock(&self.0.process_warnings));
+        status.warnings.extend(lock(&self.0.process_warnings).values().flatten().cloned());
         *lock(&self.0.status) = Arc::new(status);
         // A moment at which it has caught up counts, though no client asks in it.
         self.is_healthy();
@@ -392,6 +396,14 @@ impl Archive {
 
     pub(crate) fn damaged_records(&self) -> u64 {
         self.0.store.damaged_slots() + self.0.pages.damaged_pages()
+    }
+
+    pub(crate) fn retention(&self) -> &Retention {
+        &self.0.retention
+    }
+
+    pub(crate) fn page_store(&self) -> &Pages {
+        &self.0.pages
     }
 
     pub(crate) fn standing(&self) -> &Standing {

@@ -11,6 +11,7 @@ mod http;
 pub mod metrics;
 mod present;
 mod reports;
+mod retention;
 mod rosters;
 mod standing;
 mod store;

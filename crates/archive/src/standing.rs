@@ -2,8 +2,8 @@
 //!
 //! A server cannot tell whether its disk is old. So after a start it names no reading as the newest,
 //! and no roster as the one in force, until its owner has heard from the others and no epoch since
-//! its newest reading is unaccounted for. It is healthy once it then holds all the history before,
-//! unless it was told to copy none.
+//! its newest reading is unaccounted for. It is healthy once it then holds all the history that it
+//! is to keep, unless it was told to copy none.
 //!
 //! Both are reached once for each start: a reach that is in trouble later must not take its servers
 //! out of service. A reading's `time_ms` then tells its age.
@@ -48,8 +48,9 @@ impl Archive {
         if !self.is_current() {
             return false;
         }
-        let is_whole =
-            was_whole.load(Relaxed) || status.copies_no_history || self.holds_all_since(0);
+        let is_whole = was_whole.load(Relaxed)
+            || status.copies_no_history
+            || self.holds_all_since(self.first_kept());
         was_whole.fetch_or(is_whole, Relaxed);
         is_whole && !self.is_stranded() && status.caught_up && !status.is_off_duty
     }

@@ -3,6 +3,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 
 use basin_archive::{Archive, Pages, StoreError, upgrade_format};
 use basin_reading::{Epoch, Outcome, Page, ReachId, Schedule, Scorecard, Signature, SignedPage};
@@ -227,4 +228,60 @@ fn an_archive_opens_though_a_file_of_outcomes_cannot_be_read() {
     fs::create_dir_all(dir.path().join("v2-0000000000.outcomes/so that it has a length")).unwrap();
     let archive = Archive::open(dir.path(), REACH, Schedule { period_ms: 5000, phase_ms: 0 });
     assert_eq!(archive.unwrap().newest(0..=Epoch::MAX), None);
+}
+
+const SECOND: Schedule = Schedule { period_ms: 1000, phase_ms: 0 };
+const LAST: Epoch = START + 300 * 72 - 1;
+
+/// Six hours of epochs long ago, signed before `dark`, of which it is to keep two.
+fn limited(dark: Epoch, undecided: Option<Epoch>) -> (TempDir, Archive) {
+    let dir = TempDir::new().unwrap();
+    let archive = Archive::open(dir.path(), REACH, SECOND).unwrap();
+    let reading = Outcome::Signed { level_mm: 1, signature: Signature::from_bytes(&[3; 64]) };
+    for mut signed in (0..300).map(page) {
+        let epochs = signed.page.epochs();
+        signed.page.missed = epochs.clone().filter(|it| *it >= dark).collect();
+        signed.page.undecided.extend(undecided.filter(|it| epochs.contains(it)));
+        archive.record_page(&signed).unwrap();
+    }
+    let outcome = |epoch| (epoch, if epoch < dark { reading } else { Outcome::Missed });
+    archive.record(&Vec::from_iter((START..=LAST).map(outcome))).unwrap();
+    for entry in fs::read_dir(dir.path()).unwrap() {
+        fs::File::open(entry.unwrap().path()).unwrap().set_modified(UNIX_EPOCH).unwrap();
+    }
+    assert_eq!(archive.prune(Epoch::MAX).unwrap(), 0, "it has no limit yet");
+    archive.limit_history(Duration::from_secs(7200));
+    (dir, archive)
+}
+
+#[test]
+fn pruning_leaves_gaps_before_the_limit_that_can_be_filled() {
+    let (dir, archive) = limited(Epoch::MAX, None);
+    let reading = archive.outcome(START);
+    assert_eq!(archive.prune(START + 100).unwrap(), 0, "nobody else holds them");
+    assert!(archive.prune(Epoch::MAX).unwrap() > 0);
+    assert_eq!((archive.outcome(START), archive.page(START)), (None, None));
+    archive.record(&[(START, reading.unwrap())]).unwrap();
+    archive.record_page(&page(0)).unwrap();
+    assert!(!archive.can_prune().unwrap(), "a client may still be reading it");
+    for archive in [archive, Archive::open(dir.path(), REACH, SECOND).unwrap()] {
+        assert_eq!(archive.outcomes(START..=START + 1), [reading, None]);
+        let kept = LAST - 7200..=LAST;
+        assert_eq!((archive.newest_gap(kept.clone()), archive.newest_unpaged(kept)), (None, None));
+        assert_eq!(archive.newest(START..=LAST - 7200 - 3584), Some(START));
+        assert_eq!(archive.damage(), (0, 0));
+    }
+}
+
+#[test]
+fn pruning_keeps_a_reading_that_its_page_left_undecided() {
+    let (_dir, archive) = limited(Epoch::MAX, Some(START));
+    assert!(archive.prune(Epoch::MAX).unwrap() > 0);
+    assert!(archive.outcome(START).is_some() && archive.page(START).is_some());
+}
+
+#[test]
+fn pruning_keeps_the_last_readings_before_a_long_outage() {
+    let (_dir, archive) = limited(START + 10, None);
+    assert_eq!(archive.prune(Epoch::MAX).unwrap(), 0);
 }

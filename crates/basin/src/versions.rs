@@ -41,6 +41,12 @@ impl Spoken {
         answers.filter(|it| !it.overlap(Versions::SPOKEN)).count()
     }
 
+    /// How many speak only later versions than this program.
+    pub fn newer(&self) -> usize {
+        let answers = self.0.iter().filter_map(|(_, versions)| *versions);
+        answers.filter(|it| it.oldest > Versions::SPOKEN.newest).count()
+    }
+
     /// Says so, if there are any.
     pub fn mismatch(&self) -> Option<String> {
         (self.strangers() > 0).then(|| {

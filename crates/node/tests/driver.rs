@@ -195,6 +195,7 @@ impl Basin {
             http: http.clone(),
             uplink_kbit_s: None,
             backfill_bytes_per_s: None,
+            keep_history: None,
             relays: Vec::new(),
             identity: format!("{name}.key").into(),
             data_dir: name.into(),

@@ -125,6 +125,8 @@ pub enum Event {
     Order(Bytes),
     /// The keeper of a witness without a mark says that the roster of this number is the newest (C5).
     Vouch(u64),
+    /// This machine now has a working program for this later version of the wire format, or none (O11).
+    Installed(Option<u8>),
     /// Due in the middle of each epoch. A machine that gets none does no work for [`health`](crate::health).
     Vitals(Box<Vitals>),
 }
@@ -259,6 +261,11 @@ pub trait Ledger {
 
     /// The newest epoch of the range that no page covers.
     fn newest_unpaged(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch>;
+
+    /// Older epochs are fetched only when a client asks for them.
+    fn first_kept(&self) -> Epoch {
+        0
+    }
 
     /// What it has held and then failed to read, since the start. Each of those became a gap.
     fn damage(&self) -> Damage {

@@ -9,7 +9,7 @@ use std::{fs, io, process, thread};
 
 use axum::Router;
 use basin_archive::{Archive, Limits, Request, Server};
-use basin_node::Charters;
+use basin_node::{Charters, Upkeep};
 use basin_residents::Residents;
 use futures_util::{Stream, StreamExt, stream};
 use tokio::signal::unix::{SignalKind, signal};
@@ -29,9 +29,9 @@ const MAX_OPEN_FILES: u64 = 128 * 1024;
 const FILES_PER_SOURCE: usize = 5;
 
 /// Runs the relay that this file configures, until SIGTERM or SIGINT.
-pub fn run(config_path: &Path) -> Result<(), RelayError> {
+pub fn run(config_path: &Path, upkeep: Upkeep) -> Result<(), RelayError> {
     basin_node::ignore_hangups()?;
-    Relay::open(&Config::load(config_path)?)?.run(config_path)
+    Relay { upkeep, ..Relay::open(&Config::load(config_path)?)? }.run(config_path)
 }
 
 /// A relay that has opened its archives and bound its port.
@@ -40,6 +40,7 @@ pub struct Relay {
     listener: TcpListener,
     services: Services,
     charters: Charters,
+    upkeep: Upkeep,
     /// Each with the path of its charter.
     reaches: Vec<(Arc<Reach>, PathBuf)>,
     wrap: Arc<dyn Fn(Router) -> Router + Send + Sync>,
@@ -65,6 +66,7 @@ impl Relay {
             listener,
             services,
             charters: Charters::default(),
+            upkeep: Upkeep::default(),
             reaches: Vec::new(),
             wrap: Arc::new(|router| router),
             residents: None,
@@ -159,6 +161,7 @@ impl Relay {
 
     fn follow_from(&self, first: usize, tasks: &mut JoinSet<()>) {
         for (reach, charter_path) in &self.reaches[first..] {
+            self.upkeep.add_reach(reach.archive.clone(), reach.known_rosters());
             tasks.spawn(follow::supervise(reach.clone()));
             tasks.spawn(crate::present::run(reach.clone()));
             tasks.spawn(crate::seek::run(reach.clone(), charter_path.clone()));

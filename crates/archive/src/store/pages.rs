@@ -1,4 +1,4 @@
-//! One reach's signed pages on disk: written in any order, and kept for ever.
+//! One reach's signed pages on disk: written in any order, and final once written.
 //!
 //! A volume is a file for 64 consecutive pages, which are appended as they come. Each is a
 //! [line](super::lines) that begins with its first epoch.
@@ -18,6 +18,7 @@ use super::files::{self, at};
 use super::summary::Summary;
 use super::{Runs, StoreError, lines};
 use crate::lock;
+use crate::retention::HistoryFile;
 
 pub(super) const EXTENSION: &str = ".pages";
 const VOLUME_EPOCHS: u64 = 64 * Page::EPOCHS;
@@ -147,12 +148,29 @@ impl Pages {
         };
         let mut index = lock(&self.index);
         for &start in starts {
-            if !pages.iter().any(|signed| signed.page.first_epoch == start) {
-                (start..=start + (Page::EPOCHS - 1)).for_each(|epoch| index.covered.remove(epoch));
+            // One that was deleted meanwhile is no damage.
+            if index.covered.contains(start) && !pages.iter().any(|it| it.page.first_epoch == start)
+            {
+                index.covered.remove_all(start..=start + (Page::EPOCHS - 1));
                 index.damaged_pages += 1;
             }
         }
         pages
+    }
+
+    pub(crate) fn files(&self) -> Result<Vec<HistoryFile>, StoreError> {
+        let file = |number| {
+            let epochs = lock(&self.index).epochs_of(number)?;
+            Some(HistoryFile { number, path: files::path(&self.dir, number, EXTENSION), epochs })
+        };
+        Ok(files::list(&self.dir, EXTENSION)?.into_iter().filter_map(file).collect())
+    }
+
+    pub(crate) fn delete(&self, file: &HistoryFile) -> Result<(), StoreError> {
+        let mut summary = lock(&self.writer);
+        lock(&self.index).covered.remove_all(file.epochs.clone());
+        summary.remove(file.number);
+        std::fs::remove_file(&file.path).map_err(at(&file.path))
     }
 
     pub fn newest(&self) -> Option<Arc<SignedPage>> {

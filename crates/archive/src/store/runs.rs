@@ -56,6 +56,13 @@ impl Runs {
         }
     }
 
+    pub fn remove_all(&mut self, numbers: RangeInclusive<u64>) {
+        let (first, last) = (*numbers.start(), *numbers.end());
+        self.remove(first);
+        self.remove(last);
+        self.0.retain(|start, _| !numbers.contains(start));
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
         self.0.iter().map(|(&first, &last)| first..=last)
     }
@@ -89,6 +96,9 @@ mod tests {
                 assert_eq!(runs, set_of(filled));
                 runs.remove(first);
                 assert_eq!(runs, set_of(filled & !(1 << first)));
+                let mut runs = set_of(mask);
+                runs.remove_all(first..=last);
+                assert_eq!(runs, set_of(mask & !((2 << last) - (1 << first))));
             }
         }
     }

@@ -30,6 +30,9 @@ pub struct NewSettings {
     /// The key that signs every later roster, as `basin keygen` printed it
     #[arg(long, value_name = "PUBLIC_KEY", value_parser = parse_proved_key)]
     new_authority: Option<NodeKey>,
+    /// The next version of the wire format. Every node restarts into its installed program for that
+    #[arg(long)]
+    wire_version: Option<u32>,
 }
 
 impl NewSettings {
@@ -38,6 +41,7 @@ impl NewSettings {
             self.delta_ms.map(Change::DeltaMs),
             self.tolerance_mm.map(|it| Change::ToleranceMm(it.0)),
             self.new_authority.map(Change::Authority),
+            self.wire_version.map(Change::WireVersion),
         ];
         changes
             .into_iter()

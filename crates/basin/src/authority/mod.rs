@@ -24,7 +24,7 @@ mod erasure;
 pub mod fixture;
 mod foresight;
 pub mod found;
-mod hearsay;
+pub mod hearsay;
 pub mod key;
 pub mod keygen;
 mod newcomers;

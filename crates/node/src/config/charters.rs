@@ -81,7 +81,7 @@ impl Charters {
         for (file, why) in &self.faults {
             error!("{} is passed over: {why}", file.display());
         }
-        archives.for_each(|it| it.set_process_warnings(self.warnings()));
+        archives.for_each(|it| it.set_process_warnings("charters", self.warnings()));
     }
 
     /// A status is public, so these quote neither a path nor a file's contents.

@@ -13,9 +13,11 @@ use std::fs;
 use std::net::{IpAddr, Ipv4Addr};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use crate::{Home, files};
 use anyhow::{Context, Result, ensure};
+use jiff::{Span, SpanRelativeTo};
 use rustls::pki_types::DnsName;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -41,6 +43,11 @@ pub struct StationConfig {
     /// is assumed if not given.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub backfill_bytes_per_s: Option<u64>,
+    // Gains a disk that stops growing, by 0.6 GB a year. Off, so that the default loses nothing. Set it
+    // on a small card (journal/limiting-history.md).
+    /// How much history it keeps, such as `90d` or `12h`. It fetches older epochs when a client asks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub keep_history: Option<String>,
     /// The HTTP addresses of relays that serve its reach. While it lacks its witnesses, it asks them
     /// for newer rosters. They need not be honest.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -78,10 +85,28 @@ impl StationConfig {
     pub fn load(path: &Path) -> Result<Self> {
         let mut config: Self = read_toml(path)?;
         check_node(config.peer.as_deref(), &config.http).with_context(|| bad(path))?;
+        config.kept_history().with_context(|| bad(path))?;
         config.sensor.check().with_context(|| bad(path))?;
         let paths = [&mut config.identity, &mut config.data_dir, &mut config.charter];
         anchor(path, paths.into_iter().chain(config.sensor.path_mut()).chain(&mut config.pid_file));
         Ok(config)
+    }
+
+    /// `None` keeps everything.
+    pub fn kept_history(&self) -> Result<Option<Duration>> {
+        /// So `6m`, meant as months, is refused rather than taken for minutes.
+        const LEAST: Duration = Duration::from_secs(2 * 3600);
+        let parse = |text: &String| {
+            let span = text.trim().to_lowercase().parse::<Span>().ok();
+            let kept = span.and_then(|it| it.to_duration(SpanRelativeTo::days_are_24_hours()).ok());
+            kept.and_then(|it| it.try_into().ok()).filter(|it| *it >= LEAST).with_context(|| {
+                format!(
+                    "`keep_history` is {text:?}, but must be in weeks, days or hours, like \"90d\", and \
+                     at least \"2h\""
+                )
+            })
+        };
+        self.keep_history.as_ref().map(parse).transpose()
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
@@ -209,6 +234,9 @@ trace_start_ms = 5
     #[test]
     fn errors_say_what_and_where() {
         for (good, wrong, clues) in [
+            ("name =", "keep_history = \"6m\"\nname =", ["`keep_history`", "at least"]),
+            ("name =", "keep_history = \"-9d\"\nname =", ["`keep_history`", "-9d"]),
+            ("name =", "keep_history = \"90\"\nname =", ["`keep_history`", "90d"]),
             ("data_dir", "datadir", ["datadir", "line 6"]),
             ("trace_start_ms", "start_ms", ["unknown field `start_ms`", "line"]),
             ("ms = 5", "ms = 5.0", ["`sensor.trace_start_ms`", "floating point"]),

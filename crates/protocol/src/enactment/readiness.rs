@@ -56,11 +56,13 @@ impl Readiness {
 pub struct Announcer {
     identity: Arc<Identity>,
     last: Option<Ready>,
+    /// The later wire version that the node could restart into (O11).
+    pub installed: Option<u8>,
 }
 
 impl Announcer {
     pub fn new(identity: Arc<Identity>) -> Self {
-        Self { identity, last: None }
+        Self { identity, last: None, installed: None }
     }
 
     /// Whether an unfinished step of the live list may be waiting for this node.

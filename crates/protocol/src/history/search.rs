@@ -238,8 +238,8 @@ impl Searches {
         });
         // Even a node that copies nothing needs the epochs of the pages that are still to be signed.
         let is_copying = self.backfill_bytes_per_s > 0;
-        let old_first =
-            if is_copying { 0 } else { horizon.first_unpaged.saturating_sub(2 * Page::EPOCHS) };
+        let needed = horizon.first_unpaged.saturating_sub(2 * Page::EPOCHS);
+        let old_first = if is_copying { ledger.first_kept().min(needed) } else { needed };
         let old = within(old_first, recent_first.saturating_sub(1));
         let blank_at =
             |epoch| ledger.page(epoch).filter(|it| it.page.missed.len() as u64 == Page::EPOCHS);

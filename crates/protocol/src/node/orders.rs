@@ -67,7 +67,7 @@ impl Node {
             roster: rosters.newest().scope,
             epoch: view.epoch(),
             whole_before: self.observations.whole_before,
-            wire_versions: wire::VERSIONS,
+            wire_versions: (wire::VERSIONS.0, self.announcer.installed.unwrap_or(wire::VERSIONS.1)),
         };
         if let Some(signed) = self.announcer.announce(rosters, ready) {
             turn.send(

@@ -17,7 +17,7 @@ pub struct Ready {
     pub epoch: Epoch,
     /// It holds every outcome and page before this epoch (R4).
     pub whole_before: Epoch,
-    /// The oldest and the newest wire version that it speaks (O11).
+    /// The oldest and the newest wire version that it has a working program for (O11).
     pub wire_versions: (u8, u8),
 }
 

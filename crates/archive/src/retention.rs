@@ -1,0 +1,111 @@
+//! Limiting an archive's history. What is deleted becomes a gap like any other, so it is fetched when a
+//! client asks for it, and is `unknown` until then.
+
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use basin_reading::{Epoch, Page};
+
+use crate::{Archive, StoreError, now_ms};
+
+/// The next page is checked and scored against those before it.
+const LEAST_PAGED_EPOCHS: u64 = 4 * Page::EPOCHS;
+/// What was fetched for a client stays for so long, so that its answer or its export can finish.
+const FETCHED_STAYS: Duration = Duration::from_secs(600);
+
+/// For how many epochs history is kept, if not for ever.
+pub(crate) type Retention = OnceLock<u64>;
+
+/// One file of outcomes or pages.
+pub(crate) struct HistoryFile {
+    pub number: u64,
+    pub path: PathBuf,
+    /// All that it could hold.
+    pub epochs: RangeInclusive<Epoch>,
+}
+
+impl Archive {
+    /// It deletes nothing by itself. Only the first call counts.
+    pub fn limit_history(&self, kept: Duration) {
+        let epochs = kept.as_millis().div_ceil(self.schedule().period_ms.into());
+        self.retention().get_or_init(|| epochs.try_into().unwrap_or(u64::MAX));
+    }
+
+    /// The owner need not hold epochs before this one. Age counts from the earliest of the clock, the
+    /// newest page and the newest reading, so neither a wrong clock nor a long outage empties the archive.
+    pub fn first_kept(&self) -> Epoch {
+        let Some(kept) = self.retention().get() else { return 0 };
+        let now = self.schedule().epoch_at(now_ms());
+        let paged = self.newest_page().map_or(now, |it| it.page.last_epoch);
+        let signed = self.store().newest_signed().map_or(0, |(epoch, _)| epoch);
+        now.min(paged).min(signed).saturating_sub(LEAST_PAGED_EPOCHS.max(*kept))
+    }
+
+    /// Whether the owner has some old epochs only if a client asks for them.
+    pub(crate) fn fetches_on_request(&self) -> bool {
+        self.retention().get().is_some() || self.status().copies_no_history
+    }
+
+    /// Whether [`Archive::prune`] might delete anything.
+    pub fn can_prune(&self) -> Result<bool, StoreError> {
+        let before = self.first_kept();
+        Ok(before > 0
+            && !(self.spare_segments(before)?.next().is_none()
+                && self.spare_volumes(before)?.next().is_none()))
+    }
+
+    /// Deletes the files that are past the limit, and that end before `held_before`, up to which the
+    /// caller knows that others hold the history. Returns their number.
+    pub fn prune(&self, held_before: Epoch) -> Result<usize, StoreError> {
+        let (before, mut count) = (self.first_kept().min(held_before), 0);
+        for file in self.spare_segments(before)? {
+            self.store().delete(&file)?;
+            count += 1;
+        }
+        for file in self.spare_volumes(before)? {
+            self.page_store().delete(&file)?;
+            count += 1;
+        }
+        Ok(count)
+    }
+
+    fn spare_segments(
+        &self,
+        before: Epoch,
+    ) -> Result<impl Iterator<Item = HistoryFile>, StoreError> {
+        let files = self.store().files()?.into_iter();
+        Ok(files.filter(move |it| it.is_old(before) && !self.may_hold_the_only_copy(&it.epochs)))
+    }
+
+    /// A page stays for as long as any of its outcomes does.
+    fn spare_volumes(
+        &self,
+        before: Epoch,
+    ) -> Result<impl Iterator<Item = HistoryFile>, StoreError> {
+        let files = self.page_store().files()?.into_iter();
+        Ok(files.filter(move |it| it.is_old(before) && self.newest(it.epochs.clone()).is_none()))
+    }
+
+    /// A witness's history counts as whole without the epochs that a page left undecided (K8).
+    fn may_hold_the_only_copy(&self, epochs: &RangeInclusive<Epoch>) -> bool {
+        let pages = self.pages(epochs.clone());
+        let is_decided = |epoch: &Epoch| {
+            let page = pages.iter().find(|it| it.page.epochs().contains(epoch));
+            page.is_some_and(|it| !it.page.undecided.contains(epoch))
+        };
+        epochs.clone().any(|epoch| !is_decided(&epoch) && self.newest(epoch..=epoch).is_some())
+    }
+}
+
+impl HistoryFile {
+    fn is_old(&self, before: Epoch) -> bool {
+        *self.epochs.end() < before && !is_newly_written(&self.path)
+    }
+}
+
+fn is_newly_written(path: &Path) -> bool {
+    let written = path.metadata().and_then(|it| it.modified());
+    written.is_ok_and(|it| it.elapsed().is_ok_and(|age| age < FETCHED_STAYS))
+}

@@ -1,0 +1,103 @@
+//! When a node changes to the next wire format (O11).
+//!
+//! Each reach enacts its own date, but a witness is one process for all its reaches. So it waits for
+//! the last of their dates, and its stations wait for it: a reach that is slow to get ready stops no
+//! other. What the witnesses say that they speak is not signed, and only chooses the moment. No node
+//! changes without a roster in force that orders it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use basin_archive::Archive;
+use basin_cluster::Role;
+use basin_node::{OpenReach, Upkeep};
+use basin_reading::Roster;
+use basin_relay::client::Client;
+use tokio::time::sleep;
+
+use super::programs::NEXT;
+use crate::source::follow_rosters;
+use crate::system::now_ms;
+use crate::versions::Spoken;
+
+const IDLE_PAUSE: Duration = Duration::from_secs(1);
+/// The witnesses change within this of each other, if their clocks agree.
+const DATE_PAUSE: Duration = Duration::from_millis(50);
+/// Each costs a station about 350 bytes.
+const QUESTIONS_PER_EPOCH: u64 = 5;
+
+/// Returns when the next program works and its time has come.
+pub async fn wait(role: Role, client: &Client, upkeep: &Upkeep) {
+    tokio::select! {
+        () = last_date(upkeep), if role != Role::Station => {}
+        () = witnesses_change(client, upkeep) => {}
+    }
+}
+
+async fn next_program(upkeep: &Upkeep) {
+    while upkeep.next_version().is_none() {
+        sleep(IDLE_PAUSE).await;
+    }
+}
+
+fn orders_next(roster: &Roster) -> bool {
+    roster.annex.wire_version >= Some(NEXT.into())
+}
+
+fn is_due(archive: &Archive) -> bool {
+    archive.roster_in_force().is_some_and(|it| orders_next(&it))
+}
+
+async fn last_date(upkeep: &Upkeep) {
+    loop {
+        next_program(upkeep).await;
+        let archives = upkeep.reaches().into_iter().map(|it| it.archive);
+        let (due, others): (Vec<_>, Vec<_>) = archives.partition(is_due);
+        // A reach that has removed this witness, or has yet to add it, does not need it.
+        let awaited = others.iter().find(|it| !it.status().is_outside).map(Archive::reach);
+        match (due.first(), awaited) {
+            (None, _) => {}
+            (Some(_), None) => return,
+            (Some(archive), Some(reach)) => {
+                let warning = format!("wire format {NEXT} waits for the order in {reach}");
+                archive.set_process_warnings("awaited reach", vec![warning]);
+            }
+        }
+        sleep(DATE_PAUSE).await;
+    }
+}
+
+async fn witnesses_change(client: &Client, upkeep: &Upkeep) {
+    loop {
+        next_program(upkeep).await;
+        let (reaches, mut changed) = (upkeep.reaches(), BTreeMap::new());
+        // A node that was off at the date has not heard of the order, and gets no outcomes.
+        let may_be_due = |it: &Archive| is_due(it) || !it.holds_all_since_latest();
+        for reach in reaches.iter().filter(|it| may_be_due(&it.archive)) {
+            let Some(roster) = reach.archive.roster_in_force() else { continue };
+            let witnesses = Vec::from_iter(roster.witnesses.iter().map(|it| it.key));
+            let has_changed = match changed.get(&witnesses) {
+                Some(known) => *known,
+                None => has_an_honest_witness_changed(&roster).await,
+            };
+            changed.insert(witnesses, has_changed);
+            if has_changed && is_ordered(client, reach).await && upkeep.next_version().is_some() {
+                return;
+            }
+        }
+        let period_ms = reaches.iter().map(|it| it.archive.schedule().period_ms).min();
+        sleep(period_ms.map_or(DATE_PAUSE, |ms| Duration::from_millis(ms / QUESTIONS_PER_EPOCH)))
+            .await;
+    }
+}
+
+async fn has_an_honest_witness_changed(roster: &Roster) -> bool {
+    let spoken = Spoken::ask(roster.reach, &roster.witnesses).await;
+    spoken.newer() >= roster.witness_quorum().one_honest()
+}
+
+/// Rosters prove themselves, and HTTP gives them alike under every wire format.
+async fn is_ordered(client: &Client, reach: &OpenReach) -> bool {
+    is_due(&reach.archive)
+        || orders_next(follow_rosters(client, reach.rosters(), &[]).await.in_force(now_ms()))
+}

@@ -1,0 +1,44 @@
+//! A daemon's slow chores, in a thread beside it: changing to the next wire format, and deleting old
+//! history.
+
+mod changeover;
+mod programs;
+mod pruning;
+mod readiness;
+
+use std::path::Path;
+use std::time::Duration;
+use std::{process, thread};
+
+use anyhow::Result;
+use basin_cluster::Role;
+use basin_node::Upkeep;
+use basin_relay::client::Client;
+
+use self::programs::Programs;
+use crate::system::block_on;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// It does not return if the node has to run another installed program than this one.
+pub fn start(role: Role, config: &Path) -> Result<Upkeep> {
+    basin_node::start_logging();
+    basin_node::ignore_hangups()?;
+    let (programs, upkeep) = (Programs::of(config), Upkeep::default());
+    block_on(programs.resume())?;
+    let shared = upkeep.clone();
+    let chores = async move {
+        let client = Client::new(REQUEST_TIMEOUT);
+        tokio::select! {
+            never = readiness::watch(&programs, &upkeep) => match never {},
+            never = pruning::run(&client, &upkeep) => match never {},
+            () = changeover::wait(role, &client, &upkeep) => programs.change_to_next(),
+        }
+    };
+    thread::Builder::new().name("upkeep".into()).spawn(move || {
+        let Err(error) = block_on(chores);
+        tracing::error!("cannot go on: {error:#}");
+        process::exit(1)
+    })?;
+    Ok(shared)
+}

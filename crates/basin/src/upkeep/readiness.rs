@@ -1,0 +1,47 @@
+//! Trying the next program, so that a node announces it only while it works (O11).
+
+use std::convert::Infallible;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use basin_node::Upkeep;
+use tracing::{info, warn};
+
+use super::programs::{NEXT, Programs};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// The verdict also depends on files that are not watched, such as libraries and charters.
+const RETRY_EVERY: Duration = Duration::from_secs(300);
+
+pub async fn watch(programs: &Programs, upkeep: &Upkeep) -> Infallible {
+    let (mut tried, mut tried_at, mut verdict) = (None, Instant::now(), None);
+    loop {
+        let files = stamp(&programs.path(NEXT)).map(|it| (it, stamp(&programs.config)));
+        if files != tried || tried_at.elapsed() > RETRY_EVERY {
+            (tried, tried_at) = (files, Instant::now());
+            let before = verdict.take();
+            if files.is_some() {
+                let warning = |why| format!("not ready for wire format {NEXT}: {why:#}");
+                verdict = Some(programs.check_next().await.map_err(warning));
+            }
+            match verdict.as_ref().filter(|_| verdict != before) {
+                Some(Ok(())) => info!("ready for wire format {NEXT}"),
+                Some(Err(warning)) => warn!("{warning}"),
+                None => {}
+            }
+            upkeep.set_next_version((verdict == Some(Ok(()))).then_some(NEXT));
+        }
+        let warnings = Vec::from_iter(verdict.clone().and_then(Result::err));
+        for reach in upkeep.reaches() {
+            reach.archive.set_process_warnings("next program", warnings.clone());
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
+/// It changes whenever the file's contents or permissions do.
+fn stamp(path: &Path) -> Option<(u64, i64, i64)> {
+    fs::metadata(path).ok().map(|it| (it.ino(), it.ctime(), it.ctime_nsec()))
+}

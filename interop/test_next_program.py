@@ -1,0 +1,75 @@
+"""Changing to the next wire format, with a script for its program. `packages/` has a real one."""
+
+import re
+import subprocess
+import sys
+
+import pytest
+from basincheck.rig.basin import RigError, kill_and_wait
+
+from support.basin import small_basin
+from support.system import BASIN, get, running, wait_for
+
+# It notes that it has started. As a witness, it answers each knock with its version.
+NEXT = """#!{python}
+import pathlib, signal, socket, sys, tomllib
+if sys.argv[1] == "--version":
+    print("basin 9.9.9 (versions {version} to {version} of the wire format)")
+elif sys.argv[1] == "check":
+    sys.exit("no such gauge" if "{refused}" in sys.argv[2] else 0)
+else:
+    config = pathlib.Path(sys.argv[2])
+    config.with_name("started").touch()
+    if sys.argv[1] == "witness":
+        signal.alarm(120)
+        host, port = tomllib.loads(config.read_text())["peer"].split(":")
+        link = socket.socket(type=socket.SOCK_DGRAM)
+        link.bind((host, int(port)))
+        while True:
+            packet, caller = link.recvfrom(2000)
+            link.sendto(packet[:7] + bytes([2, {version}, {version}]) + bytes(8), caller)
+"""
+
+
+def test_nodes_change_only_to_a_working_program_and_only_on_the_order(tmp_path, monkeypatch):
+    said = subprocess.check_output([BASIN, "--version"], text=True)
+    version = int(re.search(r"(\d+) of the wire format", said)[1]) + 1
+    program = tmp_path / f"wire-{version}/basin"
+    program.parent.mkdir()
+    program.touch(0o755)
+    monkeypatch.setenv("BASIN_PROGRAMS", str(tmp_path))
+
+    def install(refused):
+        program.write_text(NEXT.format(python=sys.executable, version=version, refused=refused))
+
+    with small_basin(tmp_path, reaches=2) as basin:
+
+        def warns(name, words):
+            return words in get(basin.url("/v1/reaches/r01/status", name)).decode()
+
+        def started():
+            return {path.parent.name for path in basin.directory.glob("nodes/*/started")}
+
+        basin.up()
+        wait_for("a warning of the empty file", lambda: warns("w1", "not ready for wire format"))
+        install(refused="r01-s02")
+        wait_for("its refusal", lambda: warns("r01-s02", "no such gauge"))
+        order = "set", f"--wire-version={version}"
+        with pytest.raises(RigError, match="r01-s02"):
+            basin.command(*order, "--reach=r01", "--timeout-s=8")
+
+        install(refused="nobody")
+        basin.command(*order, "--reach=r01")
+        wait_for("a reading", lambda: basin.next_outcome()["status"] == "signed")
+        assert not started()
+
+        witness = basin.pids(["w1"])
+        try:
+            with running(BASIN, order[0], basin.directory, order[1], "--reach=r02"):
+                wait_for("every node", lambda: started() == basin.cluster.processes.keys())
+        finally:
+            kill_and_wait(witness)
+
+        basin.config_file("r01-s01").with_name("started").unlink()
+        basin.start("r01-s01")
+        wait_for("the new program again", lambda: "r01-s01" in started())
