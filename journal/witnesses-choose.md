@@ -18,13 +18,14 @@ This entry is about the witnesses' side (A1-A5, A7, C6), and the places where th
 | Only proposals of rosters that R3 allows count | Three liars hide a roster, have one level signed under an old one, and then reveal it | A saved proposal counts for good. A roster disallows a rival only if it was known Δ before the tick |
 | C6's wait ends only at two proposals | Stations also refuse a permit whose proposal such a roster disallows, and an epoch that was settled as `missed` too | Those end it as well |
 | A witness answers every echo under a page with the record | A record has kilobytes and an echo 20 bytes | Once an epoch for each station. One record covers every paged epoch |
+| A node keeps proposals until it holds the page | Three liars settle a page, then a record without it, and have a second level signed | Only a recovery takes a page back |
 | Turns go on until the deadline | A liar can bid for any turn, and each bid is kept | 32 turns. 17 fit in an epoch |
 | Timers run out when their time comes | A witness that was paused would close on the first message of its backlog | They run out only at a wake, which follows the mail |
 
 ## Choices
 
 **A level has a new digest.** With the old one, a liar could strip the reports from a permit and show it as the bare precommits of data format 6. The rules for those would then have stayed open to attack for good.
-Now they can only ever meet values that older releases wrote.
+Now it takes three liars to bring them into play. Those did get an honest witness blamed, in three places that joined old precommits with a new proposal.
 
 **A lock carries its proposal, even in round 0,** where that repeats the lock's own votes (200 bytes). Later rounds and permits need it, and one type for all is simpler.
 
@@ -41,5 +42,7 @@ The sizes are worked out from the encoding. Only the last was built. It has one 
 
 ## Left as it was
 
+- A lying witness can cost Δ/2 for its view and one turn of bids, 375 ms in all. An opening round, in which the epoch's coordinator names three bids for all to take the median of, would save about 2Δ in three epochs of four.
+  It would add Δ in the fourth, and two hops to every epoch. That was worked out, and not built.
 - The least period for a given Δ. Rosters were accepted by it, and the slowest epoch is no longer than before.
 - Every witness passes the signature on to every station. That costs bytes, but no station depends on one link for it.

@@ -10,6 +10,7 @@ mod excuses;
 mod founders;
 mod history;
 mod late_shares;
+mod old_epochs;
 mod old_secrets;
 mod parts;
 mod pleas;

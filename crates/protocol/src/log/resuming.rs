@@ -110,6 +110,13 @@ impl Log {
         self.erasure().is_some_and(|erasure| record.contradicts(erasure.keep()))
     }
 
+    /// Only a recovery may do that. A node has dropped the proposals under its pages, and could warn
+    /// nobody of a second level there (A7).
+    pub(super) fn takes_a_page_back(&self, record: &Record) -> bool {
+        Recovery::number_at(record.entry.slot) == Recovery::number_at(self.next_slot())
+            && record.state.first_unpaged() < self.state().first_unpaged()
+    }
+
     /// Whether this part may be of a sharing that a recovery has dropped. Its offer gets no answer, or
     /// stations that have missed the recovery would confirm that sharing, and erase the listed ones.
     pub(super) fn may_be_dropped(&self, rosters: &Rosters, part: PartPlace) -> bool {

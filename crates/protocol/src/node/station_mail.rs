@@ -49,29 +49,37 @@ impl Node {
                 station.on_paged(view, &head)?;
             }
             ToStation::Signing { permit, call } => {
-                let precommits = permit.map(|it| self.unpack_permit(turn, from, it)).transpose()?;
+                let shown = permit.map(|it| self.unpack_permit(turn, from, it)).transpose()?;
                 let (station, view) = self.as_station(turn)?;
-                station.on_call(view, from, call, precommits);
+                station.on_call(view, from, call, shown);
             }
         }
         self.apply_and_answer_calls(turn, effects);
         Ok(())
     }
 
-    /// Takes in all that a permit has beside its precommits, and returns those.
+    /// Takes in all that a permit has beside its precommits, and returns its level with those.
+    /// The precommits of data formats 3 to 6 fit no proposal, so it is done with them here.
     fn unpack_permit(
         &mut self,
         turn: &mut Turn,
         from: NodeKey,
         shown: ShownPermit,
-    ) -> Result<Precommits, Offence> {
+    ) -> Result<(i32, Option<Precommits>), Offence> {
         let whole = match shown {
-            ShownPermit::Precommits(precommits) => return Ok(precommits),
+            ShownPermit::Precommits(precommits) => {
+                return Ok((precommits.level_mm, Some(precommits)));
+            }
             ShownPermit::Whole(whole) => *whole,
         };
         let Settled { span, round, generation, .. } = whole;
         let level_mm = whole.value.level_mm().ok_or(Offence::Malformed)?;
-        let precommits = Precommits { level_mm, round, generation, votes: whole.votes.clone() };
+        let precommits = whole.value.grounded().map(|_| Precommits {
+            level_mm,
+            round,
+            generation,
+            votes: whole.votes.clone(),
+        });
         let (station, view) = self.as_station(turn)?;
         match whole.value {
             Verdict::Level(shown) => {
@@ -88,7 +96,7 @@ impl Node {
                 self.on_outcomes(turn, from, outcomes, false)?;
             }
         }
-        Ok(precommits)
+        Ok((level_mm, precommits))
     }
 
     /// Each step sees what the one before has saved, so a share follows its proposal and its permit (S4).

@@ -41,13 +41,25 @@ impl Station {
     }
 
     /// Only keeps the call. [`Self::prepare_answers`] and [`Self::answer_calls`] follow.
-    pub fn on_call(&mut self, view: View, from: NodeKey, call: Call, shown: Option<Precommits>) {
+    pub fn on_call(
+        &mut self,
+        view: View,
+        from: NodeKey,
+        call: Call,
+        shown: Option<(i32, Option<Precommits>)>,
+    ) {
         let mut own = (0..self.calls.len()).filter(|at| self.calls[*at].from == from);
         if let Some(oldest) = own.nth_back(MAX_PENDING_CALLS - 1) {
             self.calls.remove(oldest);
         }
-        let (level_mm, came_in) = (shown.as_ref().map(|it| it.level_mm), view.epoch());
-        self.calls.push(PendingCall { from, call, level_mm, unchecked: shown, came_in });
+        let ((level_mm, unchecked), came_in) = (shown.unzip(), view.epoch());
+        self.calls.push(PendingCall {
+            from,
+            call,
+            level_mm,
+            unchecked: unchecked.flatten(),
+            came_in,
+        });
     }
 
     /// Makes the permits that the calls complete, and echoes those that it held without an echo. The
