@@ -122,8 +122,8 @@ A comparison of all test names in `protocol` and `adversary` with those of `2a0b
 
 ## Do the new attacks bite?
 
-Safeguards were taken out in three batches, and the 20 tests of `attacks/{bids,rivals}.rs` run on each. Sixteen failed in at least one batch. A batch does not show which edit did it.
-These four failed in none: `a2_a_view_that_names_an_author_…`, `a3_witnesses_that_hold_different_last_readings_…`, `a4_witnesses_that_are_300_ms_apart_…` and `a5_a_proposal_that_reaches_a_witness_before_its_reports_…`.
+Safeguards were taken out in three batches, and the 20 tests of `attacks/{bids,rivals}.rs` run on each. Fifteen failed in at least one batch. A batch does not show which edit did it.
+These five failed in none: `a6_a_station_that_has_signed_one_level_…`, `a2_a_view_that_names_an_author_…`, `a3_witnesses_that_hold_different_last_readings_…`, `a4_witnesses_that_are_300_ms_apart_…` and `a5_a_proposal_that_reaches_a_witness_before_its_reports_…`.
 
 Two guesses were wrong. A late request for the prevotes costs nothing once liars have forced the whole wait, since echoes then carry them, so `bad-leader` makes that attack.
 And `c6_readings_resume_…` passes with either of C6's two exits alone, because its liars leave two permits as well as two proposals.
