@@ -66,5 +66,6 @@ def test_every_kind_of_server_answers_as_described(tmp_path):
         real_epoch = CONFIG.format(epoch=f'"path.epoch" = {reach.first_epoch}')
         for name in ("r01-s01", "w1", "relay1"):
             server = basin.cluster.processes[name].http
-            schemathesis(tmp_path, server, CONFIG.format(epoch=""), "--max-examples=30")
+            absent = [] if name == "w1" else ["--exclude-tag=witnesses"]
+            schemathesis(tmp_path, server, CONFIG.format(epoch=""), "--max-examples=30", *absent)
             schemathesis(tmp_path, server, real_epoch, "--include-operation-id=getOutcome")

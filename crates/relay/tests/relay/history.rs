@@ -341,6 +341,27 @@ async fn an_export_pieces_the_true_history_together_past_all_kinds_of_liar() {
 }
 
 #[tokio::test]
+async fn an_export_between_dates_has_the_whole_pages_that_cover_them() {
+    let group = Group::unhurried();
+    let (first, now) = (group.now() - 2000, group.now());
+    let (history, server) =
+        (group.history(first..now, &[first + 99]), Node::keyed(1, &group, first));
+    server.hold(&history);
+    let export = || {
+        let servers = vec![server.member.http.clone()];
+        Export { reach: REACH, schedule: group.schedule, key: group.key(), servers, roster: None }
+    };
+    let (mut text, mut done) = (Vec::new(), Vec::new());
+    let progress = |next, _: &_| done.push(next - first);
+    export().write_pages_of(first + 100..first + 1100, &mut text, progress).await.unwrap();
+    let report = audit(&group.key(), Extent::Part, &text[..]).unwrap();
+    assert_eq!((report.covered, report.uncovered), (first + 72..=first + 16 * 72 - 1, None));
+    assert_eq!(done, [14 * 72, 16 * 72]);
+    let before = export().write_pages_of(0..first, &mut text, |_, _| {}).await;
+    assert!(matches!(before, Err(ExportError::NoSuchDates)));
+}
+
+#[tokio::test]
 async fn an_export_with_a_hole_writes_the_rest_and_fails() {
     let group = Group::unhurried();
     let (first, now) = (group.now() - 150, group.now());

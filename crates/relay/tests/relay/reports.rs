@@ -4,9 +4,9 @@ use std::ops::RangeInclusive;
 
 use basin_archive::wire::{OutcomeJson, ReportsJson};
 use basin_reading::{Epoch, Report, Schedule, SignedReport};
-use basin_relay::ReportRetention;
+use basin_relay::{ReportRetention, ReportedEvents};
 
-use crate::rig::{Group, Node, PATIENCE, Rig, RunningRelay, client, eventually, identity};
+use crate::rig::{Group, Node, PATIENCE, Rig, RunningRelay, babbler, client, eventually, identity};
 
 fn reports(
     rig: &Rig,
@@ -99,6 +99,17 @@ async fn reports_are_fetched_at_a_start_outlast_a_restart_and_reach_a_peer() {
     restarted.archive.record(&[rig.group.reading_of(newest + 1, 1100)]).unwrap();
     behind.until_holding(rig.group.reading_of(newest + 1, 1100)).await;
     assert_eq!(behind.archive.latest().unwrap().bound_mm, Some(350));
+}
+
+#[tokio::test]
+async fn a_stream_that_floods_with_reports_is_ended() {
+    let report = r#"{"epoch":1,"station":"n1","level_mm":0,"signature":"#;
+    let event = format!("event: report\ndata: {report}\"{}==\"}}\n\n", "A".repeat(86));
+    let mut source = Node::new(1, Group::unhurried().schedule);
+    source.serve_instead(babbler(event.leak(), 100));
+    let events = client().stream_with_reports(&source.member.http, "/", None).await.unwrap();
+    let ended = ReportedEvents::new(events).next(PATIENCE, PATIENCE, |_| async {}).await;
+    assert!(ended.unwrap_err().to_string().contains("too many reports"));
 }
 
 /// An archive that keeps reports in the rig's directory.
