@@ -14,7 +14,8 @@ use crate::system::note;
 
 /// So much of a file is in memory at a time.
 const CHUNK_BYTES: usize = 1 << 20;
-const NO_HEADER: &str = "it is neither JSON, nor CSV with the columns `epoch` and `signature`";
+const NO_HEADER: &str =
+    "it is not JSON, and no row from line 1 on is a header with `epoch` and `signature`";
 
 pub fn read(input: &mut dyn BufRead, take: &mut impl FnMut(Claim)) -> Result<()> {
     let (mut listed, mut pages) = (None::<Box<ReportsJson>>, 0);
