@@ -21,6 +21,7 @@ mod rosters;
 mod scores;
 mod script;
 mod signing;
+mod slowest_epoch;
 mod stage;
 mod strategies;
 mod swaps;
