@@ -14,6 +14,13 @@ With the decides gone, the share itself must be withheld whenever another level 
 | A witness answers with the page's record | Three liars fork the log, and the station's log refuses that record | The station checks the record by itself, and remembers where its pages end |
 | "K4 no longer bars echoes" | A station without the founding's record cannot check the reading with which a witness answers | It echoes nothing until it holds that record. The old wait of two rounds after it is gone |
 
+**Two wrong guesses,** which a review of the code found (`attacks/old_rosters.rs`):
+
+- "A saved proposal counts for good" could stop a reach. A station that was off during two swaps of witnesses saved a rival that the retired keys had signed. It refused that epoch, the witnesses ignored its reason, and C6 waited for ever.
+  Now a refusal that any roster's quorum has signed ends that wait. To drop such rivals when the rosters come would reopen the first gap. So a node takes no proposal that is over two epochs ahead, where it took 72.
+  The price: whoever holds a retired quorum's keys can let later readings overtake an epoch that is still unsigned.
+- A station kept its reports for scoring under each roster that R3 allows, and scored the longest list. One lying witness could fill the list of the roster before, and so hide a gauge that was a metre off. Only the epoch's own roster counts now.
+
 **Calls are kept.** A coordinator calls as soon as it has the permit, which is during the wait as a rule. To drop such a call would cost a round trip, so a station keeps 16 for each coordinator, until the tick after next.
 That also covers a call that overtakes its proposal.
 

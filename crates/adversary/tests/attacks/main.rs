@@ -11,6 +11,7 @@ mod founders;
 mod history;
 mod late_shares;
 mod old_epochs;
+mod old_rosters;
 mod old_secrets;
 mod parts;
 mod pleas;

@@ -63,7 +63,7 @@ impl Proposal {
         if is_retired { Ok(false) } else { self.check_prevotes(own).map(|()| true) }
     }
 
-    fn check_prevotes(&self, roster: &KnownRoster) -> Result<(), Offence> {
+    pub(crate) fn check_prevotes(&self, roster: &KnownRoster) -> Result<(), Offence> {
         let needed = roster.witness_quorum().settling();
         self.prevotes.check(&self.prevote(), roster.scope, &roster.witnesses, needed)
     }

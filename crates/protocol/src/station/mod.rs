@@ -169,7 +169,7 @@ fn takes_part(view: View, epoch: Epoch) -> bool {
 fn is_signable(view: View, epoch: Epoch) -> bool {
     let is_unpaged = view.known.log.state().first_unpaged().is_some_and(|first| first <= epoch);
     is_unpaged
-        && epoch <= view.last_epoch_to_hear_of()
+        && epoch <= view.last_epoch_to_propose()
         && view.ledger.outcome(epoch).is_none()
         && view.ledger.page(epoch).is_none()
 }

@@ -6,12 +6,10 @@ use basin_reading::Epoch;
 
 use super::takes_part;
 use crate::agreement::{Instance, Reports};
-use crate::statement::Digest;
 use crate::view::View;
 
-/// By epoch and roster, since R3 allows two rosters and their seats may differ.
 #[derive(Default)]
-pub struct SeenReports(BTreeMap<Epoch, BTreeMap<Digest, (Instance, Reports)>>);
+pub struct SeenReports(BTreeMap<Epoch, (Instance, Reports)>);
 
 impl SeenReports {
     /// The open epoch will be closed, even if no report of it is shown.
@@ -19,17 +17,19 @@ impl SeenReports {
         self.of(view, &Instance::new(view.epoch(), &view.known.rosters));
     }
 
-    /// `None` if the station does not score this epoch.
+    /// `None` if the station does not score this epoch, or under this roster. R3 allows the roster before
+    /// too, but a lying witness could keep a list of its own under that.
     pub fn of(&mut self, view: View, instance: &Instance) -> Option<&mut Reports> {
-        takes_part(view, instance.epoch).then(|| {
-            let held = self.0.entry(instance.epoch).or_default().entry(instance.roster.scope);
+        let rosters = &view.known.rosters;
+        (takes_part(view, instance.epoch) && instance.is_current(rosters)).then(|| {
+            self.0.retain(|_, (held, _)| held.is_current(rosters));
+            let held = self.0.entry(instance.epoch);
             &mut held.or_insert_with(|| (instance.clone(), Reports::default())).1
         })
     }
 
-    /// Takes the epochs that are over, each under the roster of which it has seen the most reports.
+    /// Takes the epochs that are over.
     pub fn close_before(&mut self, open: Epoch) -> Vec<(Instance, Reports)> {
-        let over = self.0.extract_if(..open, |_, _| true).map(|(_, held)| held.into_values());
-        over.filter_map(|held| held.max_by_key(|(_, reports)| reports.authors().len())).collect()
+        self.0.extract_if(..open, |_, _| true).map(|(_, held)| held).collect()
     }
 }

@@ -9,13 +9,13 @@ use crate::fixture::{
     DELTA_MS, PERIOD_MS, Reach, amend, decided, entropy, grounded, proposed, report, settled,
     station, witness,
 };
-use crate::history::WINDOW_EPOCHS;
 use crate::log::{self, Deed, Post};
 use crate::machine::{Label, Saved};
 use crate::offence::Offence;
 use crate::roster::{Change, KnownRoster};
 use crate::signing::{Attempt, Call, Topic};
 use crate::statement::encode;
+use crate::time::MAX_LEAD_EPOCHS;
 use crate::verdict::{Precommits, Verdict};
 use crate::wire::{Conflict, Message, ShownPermit, ToStation, ToWitness};
 use crate::{Action, Event, Machine, Node, Now, Role, Setup};
@@ -390,7 +390,7 @@ fn a7_a_station_echoes_nothing_of_which_it_could_not_be_warned() {
     let mut early = Bench::before_the_key();
     assert_eq!(early.propose(7), [SaveProposals]);
     let mut slow = Bench::new();
-    slow.epoch += WINDOW_EPOCHS + 1;
+    slow.epoch += MAX_LEAD_EPOCHS + 1;
     assert_eq!(slow.propose(7), []);
 }
 

@@ -14,10 +14,10 @@ use std::collections::BTreeSet;
 
 use basin_reading::Epoch;
 
-use crate::consensus::Settled;
+use crate::consensus::{Phase, Settled};
 use crate::history::WINDOW_EPOCHS;
 use crate::offence::{Offence, require};
-use crate::verdict::{Verdict, is_settled};
+use crate::verdict::Verdict;
 use crate::view::View;
 
 #[derive(Default)]
@@ -57,8 +57,10 @@ impl EpochOrder {
             for held in known.history.permits(other.span.slots()).map(|it| it.reading()) {
                 if other.value.level_mm() != Some(held.level_mm)
                     && !self.disputed.contains(&held.epoch)
-                    && is_settled(other, &known.rosters)?
+                    && let Some(roster) = known.rosters.get(other.generation)
                 {
+                    // Any roster will do, since a station that had missed the later ones has believed it.
+                    other.check(Phase::Precommit, roster)?;
                     self.disputed.insert(held.epoch);
                 }
             }
