@@ -21,6 +21,8 @@ With the decides gone, the share itself must be withheld whenever another level 
   The price: whoever holds a retired quorum's keys can let later readings overtake an epoch that is still unsigned.
 - A station kept its reports for scoring under each roster that R3 allows, and scored the longest list. One lying witness could fill the list of the roster before, and so hide a gauge that was a metre off. Only the epoch's own roster counts now.
 
+**Past epochs take turns.** Three liars could keep hundreds of epochs open, and then propose them all. Each echo has about 200 bytes for each witness, so the last would wait out its Δ in the radio's queue. A station now echoes one past epoch in 2Δ.
+
 **Calls are kept.** A coordinator calls as soon as it has the permit, which is during the wait as a rule. To drop such a call would cost a round trip, so a station keeps 16 for each coordinator, until the tick after next.
 That also covers a call that overtakes its proposal.
 

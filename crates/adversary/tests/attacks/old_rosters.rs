@@ -36,7 +36,7 @@ fn with_a_station_that_trusts_retired_keys() -> (World, Epoch) {
 
 fn show_a_retired_rival(world: &mut World, epoch: Epoch) {
     let rival = world.forge_permit((&WITNESSES[..3], 0), (epoch, 1), Vec::new());
-    let rival = Conflict::Rival(rival.value.grounded().unwrap().proposal.clone());
+    let rival = Conflict::Rival(rival.value.grounded().expect("it is a level").proposal.clone());
     show(world, LIAR, &[RETURNING], &Message::ToStation(ToStation::Conflict(rival)));
 }
 

@@ -4,13 +4,15 @@
 //! gets both echoes within Δ/2, and answers whichever comes second with the other's proposal. That
 //! answer is back within Δ of the echo, so its station never signs.
 //!
-//! The argument needs four things of this file:
+//! The argument needs five things of this file:
 //!
 //! - The witness must hold the first proposal. If it asks for the prevotes, the wait begins again.
 //! - Everybody must be able to check the proposal. So the echo waits until the station has known the
 //!   proposal's roster for Δ, by when it has reached every timely node (R2).
 //! - The whole Δ must pass after the echo has left. The wait therefore begins at the next wake, which
 //!   follows any sync that the echo was behind, and it goes by the monotonic clock.
+//! - The echo must not queue on the radio. Lying witnesses can keep hundreds of epochs open and then propose
+//!   them all, so the echoes of past epochs go one at a time.
 //! - An answer that has arrived must be read. The wait therefore ends only at a wake, which follows the mail.
 //!
 //! None of this is saved. A station that restarts echoes and waits again.
@@ -28,10 +30,12 @@ use crate::wire::ToWitness;
 
 /// A station that lacks the signature so long after its echo asks for it (A8).
 const DELTAS_BEFORE_ASKING: u64 = 4;
+/// The time from one past epoch's echo to the next.
+const DELTAS_BETWEEN_LATE_ECHOES: u64 = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
-    /// The roster is too new.
+    /// The roster is too new, or another past epoch has just been echoed.
     Unsent,
     /// The echo has been handed to the driver.
     Leaving,
@@ -57,13 +61,18 @@ impl Echoed {
         Effect::to_witnesses(view.known.peers.keys().copied().collect(), echo)
     }
 
-    /// Sends the echo from which the wait counts, unless the roster is too new.
-    fn send(&mut self, view: View) -> Option<Effect> {
+    /// Sends the echo from which the wait counts, unless it is too soon.
+    fn send(&mut self, view: View, next_late_ms: &mut u64) -> Option<Effect> {
         let (now_ms, roster) = (view.now.unix_ms, &self.instance.roster);
         let spread_ms = roster.known_since_ms.saturating_add(roster.delta_ms());
-        self.wake_at_ms = Some(now_ms.max(spread_ms));
-        if now_ms < spread_ms {
+        let is_late = self.stage == Stage::Unsent && self.instance.epoch < view.epoch();
+        let turn_ms = if is_late { *next_late_ms } else { 0 };
+        self.wake_at_ms = Some(now_ms.max(spread_ms).max(turn_ms));
+        if now_ms < spread_ms || now_ms < turn_ms {
             return None;
+        }
+        if is_late {
+            *next_late_ms = now_ms.saturating_add(DELTAS_BETWEEN_LATE_ECHOES * roster.delta_ms());
         }
         // After the last call there is no time for a second wait.
         self.has_sent_prevotes |= now_ms >= self.instance.last_call_ms();
@@ -71,11 +80,11 @@ impl Echoed {
         Some(self.message(view, self.has_sent_prevotes))
     }
 
-    fn wake(&mut self, view: View) -> Option<Effect> {
+    fn wake(&mut self, view: View, next_late_ms: &mut u64) -> Option<Effect> {
         let (now, delta_ms) = (view.now, self.instance.roster.delta_ms());
         self.wake_at_ms.take_if(|at_ms| *at_ms <= now.unix_ms)?;
         let (stage, in_ms) = match self.stage {
-            Stage::Unsent => return self.send(view),
+            Stage::Unsent => return self.send(view, next_late_ms),
             // The clock counts whole milliseconds, and most of this one may be gone.
             Stage::Leaving => {
                 let until_monotonic_ms = now.monotonic_ms + delta_ms + 1;
@@ -97,29 +106,34 @@ impl Echoed {
 
 /// The one level that the station has echoed in each epoch, since it started.
 #[derive(Default)]
-pub struct Echoes(BTreeMap<Epoch, Echoed>);
+pub struct Echoes {
+    by_epoch: BTreeMap<Epoch, Echoed>,
+    /// No past epoch is echoed sooner.
+    next_late_ms: u64,
+}
 
 impl Echoes {
     pub fn of(&self, epoch: Epoch) -> Option<&Grounded> {
-        self.0.get(&epoch).map(|it| &it.checked)
+        self.by_epoch.get(&epoch).map(|it| &it.checked)
     }
 
     /// Whether it has echoed this level, and then waited for Δ.
     pub fn has_waited(&self, epoch: Epoch, level_mm: i32) -> bool {
-        let echoed = self.0.get(&epoch).filter(|it| it.checked.proposal.level_mm == level_mm);
+        let echoed =
+            self.by_epoch.get(&epoch).filter(|it| it.checked.proposal.level_mm == level_mm);
         echoed.is_some_and(|it| it.stage == Stage::Waited)
     }
 
     /// Echoes a checked proposal if it is the epoch's first, and only then saves it.
     pub fn begin(&mut self, view: View, checked: &Grounded) -> Vec<Effect> {
         let (proposal, mut effects) = (&checked.proposal, Vec::new());
-        if let Entry::Vacant(first) = self.0.entry(proposal.epoch)
+        if let Entry::Vacant(first) = self.by_epoch.entry(proposal.epoch)
             && let Some(instance) = proposal.instance(&view.known.rosters)
         {
             let (checked, stage) = (checked.clone(), Stage::Unsent);
             let new =
                 Echoed { checked, instance, stage, has_sent_prevotes: false, wake_at_ms: None };
-            effects.extend(first.insert(new).send(view));
+            effects.extend(first.insert(new).send(view, &mut self.next_late_ms));
         }
         effects.extend(view.lacks_proposal(proposal).then(|| Effect::Proposed(proposal.clone())));
         effects
@@ -127,17 +141,17 @@ impl Echoes {
 
     /// Sends the prevotes to all witnesses, so one that lies can make it wait again only once.
     pub fn on_ask(&mut self, view: View, epoch: Epoch) -> Option<Effect> {
-        let echoed = self.0.get_mut(&epoch).filter(|it| !it.has_sent_prevotes)?;
+        let echoed = self.by_epoch.get_mut(&epoch).filter(|it| !it.has_sent_prevotes)?;
         echoed.has_sent_prevotes = true;
         match echoed.stage {
             Stage::Waited => Some(echoed.message(view, true)),
-            _ => echoed.send(view),
+            _ => echoed.send(view, &mut self.next_late_ms),
         }
     }
 
     /// Drops the proposals that R3 no longer allows, and those of a roster that a recovery has dropped.
     pub fn on_roster(&mut self, rosters: &Rosters) {
-        self.0.retain(|_, it| {
+        self.by_epoch.retain(|_, it| {
             let allowed = it.checked.proposal.instance(rosters);
             allowed.is_some_and(|now| now.roster.scope == it.instance.roster.scope)
         });
@@ -145,14 +159,14 @@ impl Echoes {
 
     /// At each tick, it drops the past epochs that it would sign no more.
     pub fn forget(&mut self, view: View) {
-        self.0.retain(|epoch, _| *epoch >= view.epoch() || is_signable(view, *epoch));
+        self.by_epoch.retain(|epoch, _| *epoch >= view.epoch() || is_signable(view, *epoch));
     }
 
     pub fn wake_at_ms(&self) -> Option<u64> {
-        self.0.values().filter_map(|it| it.wake_at_ms).min()
+        self.by_epoch.values().filter_map(|it| it.wake_at_ms).min()
     }
 
     pub fn wake(&mut self, view: View) -> Vec<Effect> {
-        self.0.values_mut().filter_map(|it| it.wake(view)).collect()
+        self.by_epoch.values_mut().filter_map(|it| it.wake(view, &mut self.next_late_ms)).collect()
     }
 }

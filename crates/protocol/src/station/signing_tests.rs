@@ -310,6 +310,21 @@ fn a6_a_late_signer_echoes_with_the_prevotes_and_waits_too() {
 }
 
 #[test]
+fn a6_a_pile_of_old_proposals_is_echoed_slowly_and_delays_no_echo_of_the_open_epoch() {
+    let mut bench = Bench::new();
+    bench.reach.now_ms += 200 * PERIOD_MS;
+    let echoes = |did: Vec<Did>| did.into_iter().filter(|it| *it == EchoWithPrevotes(7)).count();
+    let mut at_once = 0;
+    for _ in 0..200 {
+        at_once += echoes(bench.propose(7));
+        bench.epoch += 1;
+    }
+    assert_eq!(at_once, 1);
+    assert_eq!(bench.propose(7), [Echo(7), SaveProposals]);
+    assert_eq!(echoes(bench.run(10 * DELTA_MS)), 5);
+}
+
+#[test]
 fn a6_a_station_that_restarts_echoes_its_saved_permit_and_waits_again() {
     let mut bench = Bench::new().called();
     assert_eq!(bench.wait(), [Share]);
