@@ -19,8 +19,11 @@ This entry is about the witnesses' side (A1-A5, A7, C6), and the places where th
 | C6's wait ends only at two proposals | Stations also refuse a permit whose proposal such a roster disallows, and an epoch that was settled as `missed` too | Those end it as well |
 | A witness answers every echo under a page with the record | A record has kilobytes and an echo 20 bytes | Once an epoch for each station. One record covers every paged epoch |
 | A node keeps proposals until it holds the page | Three liars settle a page, then a record without it, and have a second level signed | Only a recovery takes a page back |
+| The slowest timely epoch ends at 4,925 ms | It ended at 5,080. After the last call the wait for a fourth view added a hop, and the second attempt paused for Δ/3 | That wait counts from the witness's own closing, and the pause ends 15Δ before the deadline: 4,955 ms. To drop the wait altogether would let stations alone split the first bids |
 | Turns go on until the deadline | A liar can bid for any turn, and each bid is kept | 32 turns. 17 fit in an epoch |
 | Timers run out when their time comes | A witness that was paused would close on the first message of its backlog | They run out only at a wake, which follows the mail |
+
+The judge did not flag that slowest epoch. On links of exactly Δ/2, it saw some messages from witnesses to honest stations take longer, so it counted those stations as out. The test therefore asserts the deadline itself.
 
 ## Choices
 

@@ -38,8 +38,7 @@ fn attempts_of(tap: &Tap, coordinator: NodeId) -> usize {
 
 /// Every hop takes the whole of Δ/2. The liars force the wait for reports, the wait for a view and a second
 /// turn. They then offer one nonce for each attempt, and give no shares.
-#[test]
-fn limit_the_slowest_timely_epoch_is_late_by_less_than_delta() {
+fn assert_on_time_with_a_view_sent_after(last_call_by_ms: u64) {
     let mut world = signing(Plan::of(30, 4).link(Link::between_ms(DELTA_MS / 2, DELTA_MS / 2)));
     let epoch = world.run_epochs(1).end + 1;
     world.run_to_ms(tick_ms(&world, epoch) - 500);
@@ -47,7 +46,7 @@ fn limit_the_slowest_timely_epoch_is_late_by_less_than_delta() {
     suborn(&mut world, &liars);
     gag(&mut world, &liars);
     let tap = Tap::on(&mut world);
-    world.run_to_ms(Instance::new(epoch, &world.rosters).last_call_ms() + DELTA_MS - 1);
+    world.run_to_ms(Instance::new(epoch, &world.rosters).last_call_ms() + last_call_by_ms);
     split_the_bids(&mut world, epoch);
 
     let offers: BTreeMap<_, _> = tap.find(|sent| match &sent.message {
@@ -72,7 +71,12 @@ fn limit_the_slowest_timely_epoch_is_late_by_less_than_delta() {
         }
         world.run_for_ms(25);
     }
-    let late_ms = world.latency_ms(epoch).and_then(|it| it.checked_sub(world.plan.period_ms));
-    assert!(late_ms.is_some_and(|it| it < DELTA_MS), "{:?}", world.latency_ms(epoch));
+    let (latency_ms, period_ms) = (world.latency_ms(epoch), world.plan.period_ms);
+    assert!(latency_ms.is_some_and(|it| it < period_ms), "it is late: {latency_ms:?}");
     assert_eq!(world.readings(epoch).len(), 1);
+}
+
+#[test]
+fn a3_s2_the_slowest_timely_epoch_meets_its_deadline() {
+    [DELTA_MS / 2 - 1, DELTA_MS - 1].into_iter().for_each(assert_on_time_with_a_view_sent_after);
 }

@@ -35,7 +35,8 @@ pub struct Choosing {
     shown: Vec<Reports>,
     /// The first view of each witness, this one included.
     views: BTreeMap<Seat, (ClosedView, ReportList)>,
-    /// The monotonic time at which it had a quorum of them.
+    /// The monotonic times at which it closed, and at which it had a quorum of views.
+    closed_ms: Option<u64>,
     viewed_ms: Option<u64>,
     has_bid: bool,
     /// It is time for its first bid, but the reports give no level yet.
@@ -53,6 +54,7 @@ impl Choosing {
             seat: instance.roster.witness_seat(&identity.key())?,
             shown: vec![Reports::default(); instance.roster.witnesses.len()],
             views: BTreeMap::new(),
+            closed_ms: None,
             viewed_ms: None,
             has_bid: false,
             lacks_a_level: false,
@@ -164,6 +166,7 @@ impl Choosing {
 
     /// A2: signs the authors of the reports that it holds.
     fn close(&mut self, now: Now) {
+        self.closed_ms = Some(now.monotonic_ms);
         let reports = self.gathering.close();
         let (Instance { epoch, roster }, authors) = (self.instance(), authors_of(&reports));
         let signature = Viewed { epoch: *epoch, authors }.sign(roster.scope, &self.identity);
@@ -202,11 +205,14 @@ impl Choosing {
         self.viewed_ms.is_some() && !self.has_bid && !self.turns.has_begun(1)
     }
 
-    /// A3: when it waits for no more views.
+    /// A3: when it waits for no more views. From the last call on, timely witnesses close together, so
+    /// the wait counts from its own closing. The slowest epoch has no hop to spare.
     fn bids_at_ms(&self, now: Now) -> Option<u64> {
         let viewed_ms =
             self.viewed_ms.filter(|_| self.owes_a_first_bid() && !self.lacks_a_level)?;
-        Some(now.unix_ms_at(viewed_ms) + self.instance().hops_ms(1))
+        let closed_ms = self.closed_ms.map_or(u64::MAX, |it| now.unix_ms_at(it));
+        let from_ms = now.unix_ms_at(viewed_ms).min(closed_ms.max(self.instance().last_call_ms()));
+        Some(from_ms + self.instance().hops_ms(1))
     }
 
     /// A3: witnesses that hold the same views merge them alike, and so as a rule bid the same level.

@@ -6,6 +6,8 @@ use crate::seats::{Seat, Seats};
 pub struct Picker {
     needed: usize,
     delta_ms: u64,
+    /// From then on it holds no attempt back to save bytes.
+    pub hurry_from_ms: u64,
     attempts: u32,
     last_attempt_ms: u64,
     /// Set while enough are free, but it waits a little longer.
@@ -14,7 +16,14 @@ pub struct Picker {
 
 impl Picker {
     pub fn new(needed: usize, delta_ms: u64) -> Self {
-        Self { needed, delta_ms, attempts: 0, last_attempt_ms: 0, start_by_ms: None }
+        Self {
+            needed,
+            delta_ms,
+            hurry_from_ms: u64::MAX,
+            attempts: 0,
+            last_attempt_ms: 0,
+            start_by_ms: None,
+        }
     }
 
     /// The `free` signers with the best records, if it is time for an attempt. The `awaited` ones may
@@ -40,7 +49,7 @@ impl Picker {
             // The stations are waiting for a rival meanwhile, so this delays no reading (A6).
             0 => may_do_better.then_some(soon_ms),
             // The first attempt nearly always finishes, and then a second is only bytes.
-            1 => Some(soon_ms),
+            1 => Some(soon_ms.min(self.hurry_from_ms)),
             // The deadline allows each liar's attempt only Δ.
             _ => may_do_better.then(|| soon_ms.min(self.last_attempt_ms + self.delta_ms)),
         };
