@@ -91,6 +91,17 @@ def test_a_level_above_the_honest_range(tmp_path, conditions, excess_mm, broken)
     assert model.broken() == broken
 
 
+@pytest.mark.parametrize(("leaver", "is_exact"), [("w1", True), ("w4", False)])
+def test_a_swap_of_witnesses_widens_the_range_only_if_a_roster_lacks_two_honest_ones(
+    tmp_path, leaver, is_exact
+):
+    model = with_a_fifth_witness(Model(tmp_path, liars=14, lying_witnesses=2))
+    model.fault("kill", ["w5"])
+    model.records.append(Fault("swap", [leaver, "w5"], model.at(EPOCH - 1), model.at(EPOCH + 2)))
+    model.serve(HONEST, model.signed(HIGHEST_MM + 1))
+    assert model.broken() == only(Rule.IN_RANGE, is_exact)
+
+
 def test_neither_a_liars_gauge_nor_a_dead_stations_widens_the_range(tmp_path):
     model = Model(tmp_path, liars=1)
     model.serve(HONEST, model.signed(3002))

@@ -36,6 +36,8 @@ class Situation:
     forgetful_witnesses: int
     """The honest ones that lost their disks before all had seen this epoch settled."""
     working_witnesses: int
+    working_in_each_roster: int
+    """During a swap of witnesses, the fewer of those before it and those after it."""
     tolerances_mm: list[int]
     """Two, while the tolerance is being changed."""
     possible_reports_mm: list[int]
@@ -100,9 +102,9 @@ class Situation:
     @property
     def _has_an_honest_view(self) -> bool:
         """Whether every quorum of witnesses includes an honest one that holds all timely reports."""
-        others = self.witnesses - self.working_witnesses
-        smallest = WitnessQuorum(self.witnesses - self.is_changing).settling
-        return self.within_limit and others < smallest
+        seats = self.witnesses - self.is_changing
+        others = seats - self.working_in_each_roster
+        return self.within_limit and others < WitnessQuorum(seats).settling
 
     def _bears(self, faulty: int) -> bool:
         """Whether any two quorums of witnesses share one that is not faulty, on any network."""
@@ -265,14 +267,18 @@ class Conditions:
         witnesses = self._witnesses(*span_ms)
         honest = [witness for witness in witnesses if not witness.liar]
         swaps = (s for s in self._swaps if s.began_ms < span_ms[1] and span_ms[0] < s.done_ms)
+        swapped = {name for swap in swaps for name in swap.names}
+        swapped &= {each.name for each in witnesses}
+        working = {each.name for each in honest if not self._is_harmed(each, *span_ms)}
         return Situation(
             quorum=Quorum(len(members)),
             liars=sum(bool(member.liar) for member in members),
             witnesses=len(witnesses),
-            is_changing=any(each.name in swap.names for swap in swaps for each in witnesses),
+            is_changing=bool(swapped),
             lying_witnesses=len(witnesses) - len(honest),
             forgetful_witnesses=sum(self._forgot(each, honest, reach, epoch) for each in honest),
-            working_witnesses=sum(not self._is_harmed(each, *span_ms) for each in honest),
+            working_witnesses=len(working),
+            working_in_each_roster=len(working) - bool(working & swapped),
             tolerances_mm=self._tolerances_mm(*span_ms),
             possible_reports_mm=[level_mm for _, level_mm in reports],
             certain_reports_mm=[

@@ -2,6 +2,7 @@
 
 import contextlib
 
+from ..client.survey import read_metrics, total
 from ..reading import MISSED, SIGNED
 from .stage import Stage, require
 
@@ -52,8 +53,16 @@ def at_random_moments(stage: Stage, times: int) -> None:
     stage.expect_all_signed()
 
 
+def _is_the_leader_known(stage: Stage) -> bool:
+    """Whether the witness that the rig takes for the coordinator says so too, in mid-epoch."""
+    stage.until(stage.reach.period_ms / 2)
+    (leader,) = stage.leading_witness()
+    return total(read_metrics(stage.process(leader)), "basin_is_leader") > 0
+
+
 def leaders_in_turn(stage: Stage, times: int) -> None:
     """Whichever witness leads dies amid the work, and stays away until another has taken over."""
+    require(any(_is_the_leader_known(stage) for _ in range(4)), "the rig mistakes the leader")
     signing_ms = stage.time_signing_ms()
     for _ in range(times):
         stage.until(stage.draw.uniform(0, signing_ms))
