@@ -47,7 +47,7 @@ Tests in which only a message's name changed are not listed.
 | `a1_a_message_for_the_next_epoch_…_is_kept` | Changed | It no longer reads the term | The same bound on latency |
 | `a8_late_chains_drag_sixteen_witnesses_…` | Changed | Bids are relayed. It demands every length of 1 to 6, and allows longer ones | `a4_late_bids_drag_…` |
 | The lists of attacks in `strategies.rs` and `promises.rs` | Changed | They name the new tricks. A split must show two bids of the lying witness, not two decides | The same assertions on readings |
-| `test_the_rig_expects_the_order_of_leading_…` | Deleted | `basin-liar leaders` is gone, since every witness leads one epoch in four | The rig works out the turn from the epoch. No test compares that with the protocol |
+| `test_the_rig_expects_the_order_of_leading_…` | Deleted | `basin-liar leaders` is gone, since every witness leads one epoch in four | The rig works out the turn from the epoch, and `leaders-killed` compares that with the witness's own word |
 
 ## Tests of the witnesses' side
 
@@ -127,3 +127,63 @@ These four failed in none: `a2_a_view_that_names_an_author_…`, `a3_witnesses_t
 
 Two guesses were wrong. A late request for the prevotes costs nothing once liars have forced the whole wait, since echoes then carry them, so `bad-leader` makes that attack.
 And `c6_readings_resume_…` passes with either of C6's two exits alone, because its liars leave two permits as well as two proposals.
+
+## The independent check
+
+Somebody who wrote none of these changes compared the names of all tests and safeguards with those of `2a0b0f1`, and read the changed tests and judges.
+
+**The verdict.** Every test that went is listed above, and tested a deleted rule or has a successor. With the repairs below, the simulator's and the checker's judges
+take no new excuse that the guarantees do not give. `control-two-readings` still gets two readings on real processes.
+Two things fall short of the design: its slowest epoch is late, and the guarantees gave up more than it named.
+
+### What was repaired
+
+| Found | Repair |
+|---|---|
+| During a swap of witnesses, the checker owed an exact level only with three honest ones up. The guarantee says two in each roster | It counts each roster. A test pins both sides |
+| The two `k7_one_lying_witness_alone_…` kept their filters, but their liar now goes first in one epoch of four. Neither was listed | One starves as often as it did. The other starves 14 stations in each of the liar's turns, not 10 |
+| No test of starved stations failed once witnesses stopped sending the proposal of a signed epoch (A8) | `a8_k7_stations_that_the_coordinator_starves_…` does, and is a safeguard |
+| `a1_a_report_that_a_fast_clock_signed_long_ago_…` passed without T1. The range that it used includes the early report, as it did before | It compares with the river, and without T1 finds a level 2 m too low |
+| Nothing compared the rig's coordinator with the protocol's | `leaders-killed` does |
+| `a8-second-value` had no successor, and the second turn had no safeguard | `a4-second-level` and `a4-next-turn` |
+
+One guess was wrong. The search over 30 starting epochs that now keeps four is not eased, since it used to be expected to fail. All 30 did not end within four minutes on a loaded machine, so four stay.
+
+### Guarantees that changed beyond the design
+
+| Sentence | What it is |
+|---|---|
+| On time needs hops of 72 ms, not 75, and the limit `limit_the_slowest_timely_epoch` | **Narrower.** The design demands that this very epoch is on time. Its test asserts that it is late |
+| Epochs whose page a recovery takes back are unique only if at most one witness lies | **Narrower** |
+| The limit `limit_former_witnesses` | A new limit. It takes three lying witnesses of one roster |
+| A station with `keep_history` may say `unknown` of an old epoch | Narrower, only with that setting |
+| `bound_mm` | A new promise |
+| The open bugs: one row of 68 and that of unblamed liars went, and that of 52 was rewritten | Wider. Their tests are no longer expected to fail |
+
+### The safeguards that went
+
+There are 61, of which the lists above name two.
+
+- **With headers, objections, votes and certificates:** the three of A3, four of A4, six of A5 and four of A6. The wait and the rival are now `a6-wait` and `a6-rival`.
+- **With the second view:** the five of A7, five of A9 and two of A10, `a8-certificate-first`, `-early-chains`, `-fresh-expectation`, `-convicted-authors`, `-reports-taken-back`, `-last-call`, `-last-call-of-the-others` and `-whole-wait`.
+- **With terms:** the seven of A11.
+- **With the bars on votes:** `k4-founding-known-early`, `t1-knew-in-time` and `t1-untimed`.
+- **Renamed:** the other ten of A8 now begin with `a2-` or `a4-`, and three of S4 with `c6-`. `c1-decides` is `a5-own-reports`.
+
+`soundness` and the last round are now held by unit tests alone: they lost their runs with `--simulate`.
+
+### Do the ported tests bite?
+
+Each of the design's 15 attacks has a test that stages it. That of a proposal without its reports is the weakest: the witness lacks only the bids.
+Eight rules were taken out one at a time: the wait for reports, T1, C5's waits, an author's second bid, the second turn, the rival, a station's saved permit, and the proposal for starved stations.
+Each now fails at least one attack. Without the second turn, two of the four attacks that failed in no batch above do fail.
+`c5_witnesses_that_forget_a_permit_…` and `c5_a_clock_that_goes_back_…_no_second_verdict` pass without C5's waits. A trace shows that the second does deliver its attack. What stops them then was not traced.
+The filters of about 90 tests were counted. Three matched nothing: a watch for a forbidden vote, and two whose messages an earlier filter or a crash had already stopped.
+
+### Other judges and tests
+
+- **`promises/`** excuses a level out of range only with under two honest witnesses up and two that lie, and then applies the tolerance.
+  Three other checks were eased, and none for the agreement. P46 compares rosters without the witnesses' votes, which differ between honest copies.
+  An alert may wait 4 s, or be repeated, where its relay was seen to lack an epoch, as `docs/residents.md` already says.
+- **The checker's** benchmark lost `--pick leaders`, and its ordeal reboots one station twice, not two leaders. Stations do not lead.
+- **`basin status`** now returns 1 for a stopped reach, so 13 calls in the tests of the command line no longer check its status. They check the same text.
