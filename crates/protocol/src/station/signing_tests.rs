@@ -9,13 +9,13 @@ use crate::fixture::{
     DELTA_MS, PERIOD_MS, Reach, amend, decided, entropy, grounded, proposed, report, settled,
     station, witness,
 };
-use crate::history::WINDOW_EPOCHS;
 use crate::log::{self, Deed, Post};
 use crate::machine::{Label, Saved};
 use crate::offence::Offence;
 use crate::roster::{Change, KnownRoster};
 use crate::signing::{Attempt, Call, Topic};
 use crate::statement::encode;
+use crate::time::MAX_LEAD_EPOCHS;
 use crate::verdict::{Precommits, Verdict};
 use crate::wire::{Conflict, Message, ShownPermit, ToStation, ToWitness};
 use crate::{Action, Event, Machine, Node, Now, Role, Setup};
@@ -310,6 +310,21 @@ fn a6_a_late_signer_echoes_with_the_prevotes_and_waits_too() {
 }
 
 #[test]
+fn a6_a_pile_of_old_proposals_is_echoed_slowly_and_delays_no_echo_of_the_open_epoch() {
+    let mut bench = Bench::new();
+    bench.reach.now_ms += 200 * PERIOD_MS;
+    let echoes = |did: Vec<Did>| did.into_iter().filter(|it| *it == EchoWithPrevotes(7)).count();
+    let mut at_once = 0;
+    for _ in 0..200 {
+        at_once += echoes(bench.propose(7));
+        bench.epoch += 1;
+    }
+    assert_eq!(at_once, 1);
+    assert_eq!(bench.propose(7), [Echo(7), SaveProposals]);
+    assert_eq!(echoes(bench.run(10 * DELTA_MS)), 5);
+}
+
+#[test]
 fn a6_a_station_that_restarts_echoes_its_saved_permit_and_waits_again() {
     let mut bench = Bench::new().called();
     assert_eq!(bench.wait(), [Share]);
@@ -390,7 +405,7 @@ fn a7_a_station_echoes_nothing_of_which_it_could_not_be_warned() {
     let mut early = Bench::before_the_key();
     assert_eq!(early.propose(7), [SaveProposals]);
     let mut slow = Bench::new();
-    slow.epoch += WINDOW_EPOCHS + 1;
+    slow.epoch += MAX_LEAD_EPOCHS + 1;
     assert_eq!(slow.propose(7), []);
 }
 
