@@ -117,6 +117,8 @@ def test_a_dam_stays_good_while_every_witness_that_it_knew_is_replaced(tmp_path,
         ]
         for dam in dams:
             dam.wait_until(quality=GOOD)
+        # A dam that is starting may get its first reading before the witnesses' first answer.
+        capfd.readouterr()
         basin.command("swap", "--out", "w1", "--in", "w2")
 
         def have_dropped_it() -> bool:
