@@ -134,7 +134,7 @@ Somebody who wrote none of these changes compared the names of all tests and saf
 
 **The verdict.** Every test that went is listed above, and tested a deleted rule or has a successor. With the repairs below, the simulator's and the checker's judges
 take no new excuse that the guarantees do not give. `control-two-readings` still gets two readings on real processes.
-Two things fall short of the design: its slowest epoch is late, and the guarantees gave up more than it named.
+But the guarantees gave up more than the design named. For a while they also called the slowest timely epoch a limit, at 80 ms late. `8683f9ab` mended that, and its test now demands the deadline.
 
 ### What was repaired
 
@@ -153,7 +153,9 @@ One guess was wrong. The search over 30 starting epochs that now keeps four is n
 
 | Sentence | What it is |
 |---|---|
-| On time needs hops of 72 ms, not 75, and the limit `limit_the_slowest_timely_epoch` | **Narrower.** The design demands that this very epoch is on time. Its test asserts that it is late |
+| Promise 4: a late epoch may follow the next one if a quorum of former witnesses' keys has signed against it | **Narrower** |
+| `unknown`: a quorum of former witnesses has prevoted another level for an epoch that too few stations then sign | **Narrower.** The design has such a rival ignored |
+| The slowest timely epoch can be late by Δ with seven witnesses, or with a longer Δ | Narrower. The design says so of seven, but not among its sentences |
 | Epochs whose page a recovery takes back are unique only if at most one witness lies | **Narrower** |
 | The limit `limit_former_witnesses` | A new limit. It takes three lying witnesses of one roster |
 | A station with `keep_history` may say `unknown` of an old epoch | Narrower, only with that setting |
