@@ -6,6 +6,7 @@ import re
 from urllib.parse import parse_qsl, urlsplit
 
 from conditions import ABSENT, GRACE_EPOCHS, witness_quorum
+from evidence import judge_bound, judge_history, judge_reports
 from record import is_genuine, outcomes_in, page_text, reading_text, verifies
 
 PAGE_EPOCHS, PAGES_RESUME_EPOCHS = 72, 24
@@ -61,6 +62,8 @@ class Answers:
             is_refusal = 400 <= status < 500 and isinstance(body, dict) and "error" in body
             return self.check(27, is_refusal, "a bad request was not refused as it should be", evidence)
         self.check(72, status < 500 or status == 503, "a server failed at a question", evidence)
+        if url.path.endswith("/history.csv"):
+            return judge_history(self, answer, url.path.split("/")[3])
         if url.path.startswith("/v1/"):
             self.judge_caching(answer, url)
         if url.path.startswith("/alerts/") and status == 200:
@@ -80,7 +83,7 @@ class Answers:
         if reach not in self.reaches:
             return
         for it in outcomes_in(body):
-            self.judge_outcome(answer["node"], reach, it, evidence)
+            self.judge_outcome(answer["node"], reach, it, evidence, answer["t"])
         if rest == "key.pem" or rest == "roster" and status != 503:
             self.judge_owed(answer, reach, 25 if rest == "key.pem" else 26, status == 200)
         if status == 503 and rest in ("roster", "epochs") and not outcomes_in(body):
@@ -94,6 +97,8 @@ class Answers:
             self.judge_latest(answer, reach)
         elif rest == "roster" and status == 200:
             self.judge_roster(answer, reach)
+        elif rest.endswith("/reports"):
+            judge_reports(self, answer, reach, int(rest.split("/")[1]))
         elif rest.startswith("epochs/"):
             self.judge_one(answer, reach, int(rest.split("/")[1]))
         elif rest == "epochs":
@@ -119,7 +124,8 @@ class Answers:
             is_final = max(ends, default=first - 1) >= min(asked["to"], asked["from"] + 999)
         self.check(28, is_final or longest_ms <= 2 * self.period, "an answer that can still change may be cached for long", evidence)
 
-    def judge_outcome(self, name, reach, it, evidence):
+    def judge_outcome(self, name, reach, it, evidence, t):
+        judge_bound(self, name, reach, it, t)
         is_sound = it["reach"] == reach and it["time_ms"] == self.world.tick(reach, it["epoch"])
         if it["status"] == "signed":
             is_sound = is_sound and is_genuine(self.reaches[reach]["public_key"], it)
@@ -253,14 +259,14 @@ class Answers:
             return  # P33 bounds the founding.
         if self.is_fit(node.name, reach, sent, answer["t"] + 3 * self.period):
             self.check(29, answer["status"] == 200, "a server is unhealthy 30 s after the last fault",
-                       self.describe(answer), world.excuse_signing(reach, epoch) or self.excuse_unpaged(reach, epoch))
+                       self.describe(answer), world.excuse_signing(reach, epoch) or self.excuse_unpaged(node.name, reach, epoch))
         elif node.role == "station" and world.has_left(node.name, reach, epoch - 2):
             self.check(29, answer["status"] == 503, "a station that has left is healthy", self.describe(answer))
 
-    def excuse_unpaged(self, reach, epoch):
-        """No server has the whole history until a page lists the epochs that a recovery left open."""
-        first = self.reaches[reach]["first_epoch"]
-        for it in self.lines["recovery"]:
+    def excuse_unpaged(self, name, reach, epoch):
+        """A server that starts anew lacks the whole history until a page lists the epochs that a recovery left open."""
+        first, started = self.reaches[reach]["first_epoch"], self.world.started_at(name, self.world.tick(reach, epoch))
+        for it in (it for it in self.lines["recovery"] if it["sent"] < started):
             recovered = self.world.epoch_at(reach, it["t"])
             page_end = recovered + (first - recovered) % PAGE_EPOCHS
             if recovered <= epoch <= max(page_end, recovered + PAGES_RESUME_EPOCHS) + GRACE_EPOCHS:

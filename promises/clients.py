@@ -3,10 +3,11 @@
 import asyncio
 import collections
 import itertools
-import json
 import struct
+from datetime import datetime, timedelta, timezone
+from urllib.parse import quote
 
-from record import is_genuine, now, outcomes_in
+from record import events_in, is_genuine, now, outcomes_in, parse
 
 TIMEOUT_S = 7  # Longer than the longest period, for a server may wait for an epoch to end.
 BROKEN = (OSError, asyncio.IncompleteReadError, asyncio.TimeoutError, ValueError, IndexError)
@@ -14,6 +15,8 @@ BAD_PATHS = [
     "/v1/reaches/r99/latest", "/v1/reaches/{}/epochs/x", "/v1/reaches/{}/epochs/-1", "/v1/nothing",
     "/v1/reaches/{}/epochs/18446744073709551616", "/v1/reaches/{}/epochs?from=9&to=3",
     "/v1/reaches/{}/epochs?from=1", "/v1/reaches/{}/pages?from=a&to=b", "/v1/reaches/%ff/roster",
+    "/v1/reaches/{}/epochs/x/reports", "/v1/reaches/{}/history.csv?from=yesterday&to=today",
+    "/v1/reaches/{}/history.csv?from=2020-01-01T00:00:00Z&to=2020-01-02T00:00:00Z&step=0",
 ]
 
 
@@ -42,11 +45,23 @@ async def chunks(reader, headers):
     await reader.readexactly(2)
 
 
-def parse(text):
-    try:
-        return json.loads(text)
-    except ValueError:
-        return text.decode(errors="replace")
+async def arrivals(reader):
+    """A chunked body, with all the chunks that have come joined into one."""
+    buffer, size = b"", None
+    while size != 0 and (data := await reader.read(1 << 18)):
+        buffer, parts, start = buffer + data, [], 0
+        while (end := buffer.find(b"\r\n", start)) >= 0 and (size := int(buffer[start:end], 16)):
+            if end + size + 4 > len(buffer):
+                break
+            parts.append(buffer[end + 2:end + 2 + size])
+            start = end + size + 4
+        buffer = buffer[start:]
+        yield b"".join(parts)
+
+
+def rfc_3339(ms, hours):
+    zone = timezone(timedelta(hours=hours))
+    return quote(datetime.fromtimestamp(ms / 1000, zone).isoformat(timespec="milliseconds"), safe=":")
 
 
 class Clients:
@@ -57,6 +72,7 @@ class Clients:
         self.numbers = itertools.count()
         self.reaches = {}  # As the first honest server described them.
         self.seen, self.dam_losses = set(), 0
+        self.lacked = set()  # Each server, reach and ended epoch of which that server has said `unknown`.
         self.on_reading = set()  # Each is called with the first genuine copy of each reading.
 
     async def get(self, node, path, body=None, **notes):
@@ -77,7 +93,7 @@ class Clients:
             for reach in answer:
                 self.reaches.setdefault(reach["reach"], reach)
         for outcome in outcomes_in(answer)[-3:]:
-            self.notice(outcome)
+            self.notice(node, outcome)
         return status, answer, headers
 
     async def exchange(self, node, path, body):
@@ -103,9 +119,11 @@ class Clients:
         for _, writer in self.idle.pop(node.name, []):
             writer.close()
 
-    def notice(self, outcome):
+    def notice(self, node, outcome):
         """Whoever gets a new reading asks every honest station for it at once."""
         reach, epoch = outcome.get("reach"), outcome["epoch"]
+        if outcome["status"] == "unknown" and reach in self.reaches and epoch < self.rig.epoch(reach):
+            self.lacked.add((node.name, reach, epoch))
         if (reach, epoch) in self.seen or reach not in self.reaches:
             return
         if is_genuine(self.reaches[reach]["public_key"], outcome):
@@ -127,7 +145,7 @@ class Clients:
                 overdue = asyncio.get_running_loop().call_later(TIMEOUT_S, lambda: self.record.add(
                     "silence", sent=sent, node=node.name, path=path, error="no headers"))
                 try:
-                    status, headers = await send(link, path, {} if after is None else {"last-event-id": after})
+                    status, _ = await send(link, path, {} if after is None else {"last-event-id": after})
                 finally:
                     overdue.cancel()
                 self.record.add("open", stream=number, sent=sent, node=node.name, path=path, after=after,
@@ -135,15 +153,16 @@ class Clients:
                 text = b""
                 if status != 200:
                     return last
-                async for chunk in chunks(link[0], headers):
-                    *events, text = (text + chunk).split(b"\n\n")
-                    for event in events:
-                        fields = dict(line.partition(b": ")[::2] for line in event.split(b"\n"))
-                        if b"id" in fields:
-                            last, data = int(fields[b"id"]), parse(fields[b"data"])
-                            self.record.add("event", stream=number, id=last, body=data)
-                            for outcome in outcomes_in(data):
-                                self.notice(outcome)
+                async for chunk in arrivals(link[0]):
+                    whole, _, text = (text + chunk).rpartition(b"\n\n")
+                    events = [it for it in whole.decode(errors="replace").split("\n\n") if "id: " in it]
+                    if events:
+                        self.record.add("events", stream=number, events=events)
+                    # To parse a long replay takes longer than to send it, so most of it is left to the judge.
+                    for epoch, data in events_in([it for it in events[:-40] if '"signed"' in it] + events[-40:]):
+                        last = epoch
+                        for outcome in outcomes_in(data):
+                            self.notice(node, outcome)
                     # Reading what is buffered never waits, so a long replay would make other streams' events look late.
                     await asyncio.sleep(0)
         except BROKEN:
@@ -209,6 +228,32 @@ class Clients:
                     is_bad = path in [it.format(reach) for it in BAD_PATHS]
                     self.rig.spawn(self.get(node, path, **({"is_bad": True} if is_bad else {})))
 
+    def dated_question(self, reach):
+        """Its ends are on a tick, a millisecond beside one, or between two."""
+        random, period_ms = self.random, self.rig.period_ms
+        first = self.rig.epoch(reach) - random.choice([1, 3, 10, 40, 150])
+        ends = sorted(epoch * period_ms + self.rig.phases[reach] + random.choice([-1, 0, 0, 1, period_ms // 2])
+                      for epoch in (first, first + random.randint(0, 30)))
+        since, until = (rfc_3339(it, random.choice([0, 0, 5.5, -8])) for it in ends)
+        return f"history.csv?from={since}&to={until}" + random.choice(["", "", "", "&step=1", "&step=7", "&step=20"])
+
+    async def inquire(self):
+        """Asks the relays for the reports behind readings, and for history by date."""
+        while True:
+            await asyncio.sleep(self.random.expovariate(8 / self.rig.period_s))
+            relay, reach = self.random.choice(self.rig.relays()), self.random.choice(self.rig.reaches)
+            epoch = self.rig.epoch(reach) - self.random.choice([0, 1, 1, 2, self.random.randint(3, 60)])
+            path = self.dated_question(reach) if self.random.random() < 0.3 else f"epochs/{epoch}/reports"
+            if "dead" not in relay.faults and self.asking[relay.name] < 6 and reach in self.reaches:
+                self.rig.spawn(self.get(relay, f"/v1/reaches/{reach}/{path}"))
+
+    async def watch_fleet(self):
+        while True:
+            await asyncio.sleep(self.random.uniform(1, 2) * self.rig.period_s)
+            sent = now()
+            status, output, errors = await self.rig.basin("fleet", self.rig.dir, "--json", "--check")
+            self.record.add("fleet", sent=sent, status=status, reaches=parse(output or "[]"), errors=errors[-300:])
+
     async def greet(self, node):
         """Asks a node that is starting, from the moment that its port opens."""
         for wait_s in [0.01] * 10 + [0.05] * 8 + [0.25] * 8:
@@ -266,5 +311,5 @@ class Clients:
         for node in self.rig.nodes.values():
             self.watch(node)
         for task in (self.poll(per_s), self.hop(), self.hop(), self.hop(), self.keep_up(), self.count_attacks(),
-                     self.time_self()):
+                     self.inquire(), self.time_self()):
             self.rig.spawn(task)

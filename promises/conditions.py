@@ -130,8 +130,10 @@ class Conditions:
 
     def excuse_range(self, reach, epoch):
         it = self.standing(reach, epoch)
-        if it.is_within and it.witnesses_up:
+        if it.is_within and it.witnesses_up > (len(it.witnesses) - 1) // 3:
             return None
+        if it.is_within and len(it.lying_witnesses) > 1 and it.liars > (self.quorum - 1) // 2:
+            return "witnesses lie, and too few honest ones are up"
         is_outnumbered = it.liars < len(it.honest) - it.out
         return None if is_outnumbered or it.liars <= (self.quorum - 1) // 2 else "too many lying or out"
 

@@ -7,15 +7,17 @@ leaves out each case in which one of their further conditions failed, which is i
 
 import bisect
 import collections
+import functools
 import math
 import re
 from types import SimpleNamespace
 
 from answers import DUE_MS, HEALED_MS, PAGE_EPOCHS, Answers, brief
 from conditions import ABSENT, GRACE_EPOCHS, Conditions
+from fleet import judge_fleet
 from record import is_genuine, outcomes_in, reading_text
 
-PROMISES = range(1, 99)
+PROMISES = range(1, 104)
 EXAMPLES = 3
 UNVERIFIED, NO_AGE = 4, 2**32 - 1
 QUESTION_MS = 250  # A dam's age may be too high by the time that its question took to reach the witnesses.
@@ -144,6 +146,8 @@ class Judge(Answers):
         self.judge_swaps()
         self.judge_dam()
         self.judge_exports()
+        for it in self.lines["fleet"]:
+            judge_fleet(self, it)
         for it in self.lines["check"]:
             self.check(it["promise"], it["holds"], it["what"], it["evidence"], it["excuse"])
         self.count()
@@ -151,14 +155,18 @@ class Judge(Answers):
 
     # Epochs
 
+    def traced(self, name, reach, epoch):
+        """What a station's gauge showed at the tick, or None."""
+        trace, second = self.world.basin.traces[name], (self.world.tick(reach, epoch) - self.world.basin.trace_start_ms) // 1000
+        return trace[min(max(0, second), len(trace) - 1)]
+
+    @functools.cache
     def honest_range(self, reach, epoch):
         """Of the honest stations that ran at some time in the epoch, and so may have reported."""
         world = self.world
         span = world.tick(reach, epoch), world.tick(reach, epoch + 1)
-        second = max(0, (span[0] - world.basin.trace_start_ms) // 1000)
-        traces = [world.basin.traces[name] for name in world.standing(reach, epoch).honest
-                  if not world.was_all_along(name, ("dead", "paused"), *span)]
-        levels = [level for trace in traces if (level := trace[min(second, len(trace) - 1)])]
+        levels = [level for name in world.standing(reach, epoch).honest
+                  if not world.was_all_along(name, ("dead", "paused"), *span) and (level := self.traced(name, reach, epoch))]
         return min(levels, default=math.inf), max(levels, default=-math.inf)
 
     def judge_epoch(self, reach, epoch):
@@ -179,7 +187,7 @@ class Judge(Answers):
             self.check(2, off == 0, "a reading is outside the honest range", evidence, world.excuse_range(*place))
             if not standing.liars:
                 self.check(79, off == 0, "a reading is not of its tick's rows", evidence)
-            if not standing.is_within:
+            if not standing.is_within or world.excuse_range(*place):
                 self.check(34, off <= world.basin.tolerance_mm, "a reading is beyond the tolerance", evidence)
         if standing.honest_reached < world.quorum:
             excuse = "liars made up the quorum" if standing.reached >= world.quorum else None
@@ -263,7 +271,7 @@ class Judge(Answers):
             def evidence():
                 return f"{label}: {it['id']} after {before and before['id']}, at {self.when(it['t'])}: {brief(it['body'])}"
 
-            self.judge_outcome(name, reach, it["body"], evidence)
+            self.judge_outcome(name, reach, it["body"], evidence, it["t"])
             if it["body"]["status"] == "unknown":  # It stands for a question that was asked at the deadline, or on opening.
                 sent = max(stream.sent, min(world.tick(reach, it["id"] + 1), it["t"]))
                 self.judge_saved({"node": name, "sent": sent, "t": it["t"]}, reach, it["id"], "unknown")

@@ -1,11 +1,14 @@
 """Scenarios for what the first fixes left open or no other scenario reaches, again by the journal's numbers."""
 
 import asyncio
+import base64
 import re
 import shutil
 
 from record import Past, now
 from scenes import DISKS, REAL, STOPS, check_standing_alert, end, export_and_audit, gang, scenario, sign_alone, upset
+
+VOTE_BYTES = 65  # A witness's seat and its signature.
 
 # Gauges
 
@@ -257,6 +260,17 @@ async def dam_and_relay_faults(rig):
 # The operator
 
 
+def without_votes(file):
+    """Each line of a file of rosters, less the witnesses' votes and their round, since any quorum's will do.
+    A line ends with that round, the record's hash of 32 bytes, the number of votes, and the votes."""
+    rosters = []
+    for line in map(base64.b64decode, file.split()):
+        end = next(end for votes in (3, 4) if line[end := -1 - votes * VOTE_BYTES] == votes and all(
+            seat < 4 for seat in line[end + 1::VOTE_BYTES]))
+        rosters.append(line[:end - 33] + line[end - 32:end])
+    return rosters
+
+
 @scenario
 async def operator_mishaps(rig):
     """Two `init`s at once (13), a station on another's data (18), a charter without a tolerance (25), an order of
@@ -313,7 +327,9 @@ async def operator_mishaps(rig):
     await asyncio.sleep(3)
     rig.wake(*rig.witnesses())
     await command
-    rig.check(46, rosters.read_bytes() == old or rosters.read_bytes().startswith(new), "a second roster of one number was signed")
+    last, known = rosters.read_bytes(), without_votes(new)
+    rig.record.add("rosters", before=new.decode(), after=last.decode())
+    rig.check(46, last == old or without_votes(last)[:len(known)] == known, "a second roster of one number was signed")
     await rig.epochs(4)
     await rig.swap(mine, tries=2)
     await end(rig)

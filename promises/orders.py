@@ -157,8 +157,9 @@ async def two_witnesses_destroyed(rig: Rig) -> None:
     kept = rig.witnesses()[2:]
     for witness in kept:
         rig.fault(witness, "recovering", True)
+    sent = now()
     if await order(rig, 96, "recover", rig.dir, "--out", "w1,w2", "--in", "w5,w6", "--yes"):
-        rig.record.add("recovery")
+        rig.record.add("recovery", sent=sent)
         for witness in (it for it in rig.nodes.values() if it.role == "witness"):
             witness.is_member = witness not in lost
     for witness in kept:

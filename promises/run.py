@@ -18,7 +18,8 @@ import traceback
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
-import hazards  # noqa: F401 (each adds its scenarios)
+import agreement  # noqa: F401 (each adds its scenarios)
+import hazards  # noqa: F401
 import leftovers  # noqa: F401
 import orders  # noqa: F401
 import refusals  # noqa: F401

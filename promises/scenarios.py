@@ -119,7 +119,7 @@ async def blackouts(rig):
         await rig.heal()
         await rig.epochs(5)
     await end(rig)
-    await check_alerts(rig, relays[0], "the relay lacked epochs of the flood")
+    await check_alerts(rig, relays[0])
 
 
 @scenario
@@ -360,7 +360,7 @@ def among_liars(strategy):
     return scenario(play)
 
 
-for strategy in ("plead", "hoard", "mixed", "false-history", "equivocate", "flood", "bad-dealer", "worst"):
+for strategy in ("plead", "hoard", "mixed", "false-history", "equivocate", "flood", "bad-dealer", "worst", "patient"):
     among_liars(strategy)
 
 

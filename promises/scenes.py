@@ -12,6 +12,7 @@ SCENARIOS = {}
 STOPS, DISKS = ("kill", "pause", "cut"), ("emptied", "rolled back")
 ALERT = r"/alerts/r01/(\d+)-\w+"
 RENEWAL_S, EXPIRY_S = 30 * 60, 90 * 60
+GAP_S = 4  # So long may an alert wait for an epoch that its relay lacks.
 REAL = {"stations": 30, "period_ms": 5000, "delta_ms": 150}
 
 
@@ -110,9 +111,9 @@ def seconds_of(alert, field):
     return datetime.fromisoformat(found[1]).timestamp() if found else 0
 
 
-async def check_alerts(rig, relay, excuse_repeat=None):
+async def check_alerts(rig, relay):
     """The alerts of a relay that has kept its disk."""
-    before, key = None, rig.clients.reaches["r01"]["public_key"]
+    before, since, key = None, 0, rig.clients.reaches["r01"]["public_key"]
     listed = await listed_alerts(rig, relay)
     rig.check(67, listed, "a flood raised no alert")
     for path in listed:
@@ -120,9 +121,11 @@ async def check_alerts(rig, relay, excuse_repeat=None):
         reading = dict(re.findall(r"basin:(\w+)</valueName><value>([^<]*)", alert)) | {"status": "signed"}
         severity = re.search(r"<severity>(\w+)", alert)[1], "AllClear" in alert
         rig.check(67, is_genuine(key, reading), "an alert does not carry a signed reading", reading)
-        rig.check(68, severity != before, "an alert was repeated", f"{relay.name}: {path}", excuse_repeat)
+        had_gap = any((relay.name, "r01", it) in rig.clients.lacked for it in range(since + 1, listed[path])) if since else False
+        rig.check(68, severity != before, "an alert was repeated", f"{relay.name}: {path}",
+                  "the relay lacked epochs of the flood" if had_gap and "AllClear" not in alert else None)
         rig.check(97, seconds_of(alert, "expires") == seconds_of(alert, "sent") + EXPIRY_S, "a message has the wrong expiry", path)
-        before = severity
+        before, since = severity, listed[path]
     _, table, _ = await rig.clients.get(relay, "/reaches/r01/csv/10m")
     names, *rows = [line.split(",") for line in table.splitlines()]
     for row in ({"reach": "r01", **dict(zip(names, it))} for it in rows):
@@ -133,7 +136,8 @@ async def check_alerts(rig, relay, excuse_repeat=None):
 async def check_standing_alert(rig, relay):
     """Whatever the relay has been through, its newest alert fits its newest reading."""
     status, latest, _ = await rig.clients.get(relay, "/v1/reaches/r01/latest")
-    await asyncio.sleep(1.2)
+    has_gap = status == 200 and any((relay.name, "r01", latest["epoch"] - back) in rig.clients.lacked for back in (1, 2))
+    await asyncio.sleep(1.2 + GAP_S * has_gap)
     *_, (path, epoch) = (None, 0), *(await listed_alerts(rig, relay)).items()
     if status != 200 or epoch > latest["epoch"] or latest["epoch"] < rig.epoch() - 3:
         return
