@@ -59,7 +59,8 @@ impl Common {
         for held in outcomes(archive, self.next, latest.epoch) {
             let outcome = if held.epoch == latest.epoch { latest } else { held };
             if outcome.signed_reading().is_some() {
-                self.observe(settings, outcome);
+                // A bound changes as reports come and go, and must not make an alert a new one.
+                self.observe(settings, OutcomeJson { bound_mm: None, ..outcome });
             } else if outcome == archive.json(outcome.epoch, None) {
                 let joined = self.gaps.pop_if(|gap| gap.end() + 1 == outcome.epoch);
                 self.gaps.push(joined.map_or(outcome.epoch, |gap| *gap.start())..=outcome.epoch);
