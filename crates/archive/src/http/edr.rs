@@ -186,7 +186,7 @@ struct Query {
 }
 
 async fn location(Reach(archive): Reach, Params(query): Params<Query>) -> Answer {
-    series(archive, &query)
+    series(archive, &query).await
 }
 
 /// The series of the reach that is nearest to a point.
@@ -201,7 +201,7 @@ async fn position(State(api): State<Arc<Api>>, Params(query): Params<Query>) -> 
     let placed = api.archives.values().filter_map(|it| Some((distance(place(it)?), it)));
     let (_, nearest) = (placed.min_by(|a, b| a.0.total_cmp(&b.0)))
         .ok_or_else(|| Refusal::not_found("no reach has a position yet: ask by location"))?;
-    series(nearest.clone(), &query)
+    series(nearest.clone(), &query).await
 }
 
 fn parse_point(text: &str) -> Option<[f64; 2]> {
@@ -230,7 +230,7 @@ fn asked_epochs(archive: &Archive, datetime: Option<&str>) -> Result<Range<Epoch
     Ok(span.map_err(|_| Refusal::bad_request("datetime ends before it begins"))?.epochs(schedule))
 }
 
-fn series(archive: Archive, query: &Query) -> Answer {
+async fn series(archive: Archive, query: &Query) -> Answer {
     if query.parameter.as_ref().is_some_and(|names| names.split(',').all(|it| it != PARAMETER)) {
         return Err(Refusal::bad_request(format!("the only parameter-name is {PARAMETER}")));
     }
@@ -239,7 +239,7 @@ fn series(archive: Archive, query: &Query) -> Answer {
     if !query.f.as_ref().is_none_or(is_offered) {
         return Err(Refusal::bad_request("f must be CoverageJSON: for CSV, ask for history.csv"));
     }
-    let epochs = past(&archive, asked_epochs(&archive, query.datetime.as_deref())?)?;
+    let epochs = past(&archive, asked_epochs(&archive, query.datetime.as_deref())?).await?;
     let parts = coverage(archive, epochs, query.step.ms()?);
     Ok(Cache::Never.on(([(CONTENT_TYPE, COVERAGE_JSON)], in_parts(parts))))
 }

@@ -15,10 +15,10 @@ use tokio::sync::Semaphore;
 use super::Api;
 use super::answer::{Answer, Cache, Params, Reach, Refusal, Span, keyed, parse_step};
 use super::outcomes::require_current;
-use crate::Archive;
 use crate::dates::timestamp;
 use crate::wire::text::Text;
 use crate::wire::{OutcomeJson, Verdict};
+use crate::{Archive, now_ms};
 
 const HEADER: &str = "reach,epoch,time_ms,time,status,level_mm,signature,bound_mm\n";
 /// About 40 KB, which is all the memory that a slow client holds.
@@ -48,12 +48,17 @@ impl Step {
 }
 
 /// Those of the epochs that are neither before the reach's first, nor still to end.
-pub fn past(archive: &Archive, epochs: Range<Epoch>) -> Result<Range<Epoch>, Refusal> {
+pub async fn past(archive: &Archive, epochs: Range<Epoch>) -> Result<Range<Epoch>, Refusal> {
     // Until it has caught up, it may be wrong about where the history ends.
     if epochs.end > archive.open_epoch() && !archive.has_caught_up() {
         require_current(archive)?;
     }
-    Ok(epochs.start.max(keyed(archive)?.first_epoch)..epochs.end.min(archive.open_epoch()))
+    // Its wall clock may have been put right since the witnesses last told the time. Unless they say
+    // otherwise, the epochs between are `unknown`, or the history would seem whole without them.
+    let by_wall_clock = archive.schedule().epoch_at(now_ms()).min(epochs.end);
+    let may_be_behind = by_wall_clock > archive.open_epoch() && archive.confirm().await.is_none();
+    let end = if may_be_behind { by_wall_clock } else { epochs.end.min(archive.open_epoch()) };
+    Ok(epochs.start.max(keyed(archive)?.first_epoch)..end)
 }
 
 pub async fn csv(
@@ -66,7 +71,7 @@ pub async fn csv(
     let (asked, step_ms) = (span.times()?.epochs(archive.schedule()), step.ms()?);
     let file = format!("attachment; filename=\"{}-history.csv\"", archive.reach());
     let headers = [(CONTENT_TYPE, "text/csv; charset=utf-8".into()), (CONTENT_DISPOSITION, file)];
-    let rows = Rows { epochs: past(&archive, asked)?, archive, step_ms };
+    let rows = Rows { epochs: past(&archive, asked).await?, archive, step_ms };
     Ok(Cache::Never.on((headers, in_parts([HEADER.into()].into_iter().chain(rows)))))
 }
 

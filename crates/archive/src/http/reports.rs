@@ -19,10 +19,17 @@ pub async fn one(
 ) -> Answer {
     let epoch = parse_number("the epoch", &epoch)?;
     api.require_relay()?;
-    let json = archive.reports_json(epoch).filter(|it| it.outcome.bound_mm.is_some());
+    // A roster's voucher may come after its first reading. A newcomer's report waits for it, since
+    // nobody could check an answer that held one without the other.
+    let (mut reports, voucher) = (archive.reports(epoch), archive.voucher_at(epoch));
+    if let Some(signed) = &voucher {
+        reports
+            .retain(|report| signed.voucher.stations.iter().any(|(_, key)| *key == report.station));
+    }
+    let json = archive.reports_json(epoch, &reports).filter(|it| it.outcome.bound_mm.is_some());
     let mut json =
         json.ok_or_else(|| Refusal::not_found("this relay keeps no reports of such a reading"))?;
-    json.voucher = archive.voucher_at(epoch).as_deref().map(VoucherJson::from);
+    json.voucher = voucher.as_deref().map(VoucherJson::from);
     // A late report may still be added.
     Ok(Cache::Seconds(1).on(Json(json)))
 }
@@ -41,7 +48,8 @@ pub async fn range(
     let epochs = span.epochs()?.step_by(every as usize).take(MAX_REPORT_EPOCHS_PER_ANSWER as usize);
     let (mut last_voucher, mut separator) = (None, "");
     let entries = epochs.filter_map(move |epoch| {
-        let (mut json, voucher) = (archive.reports_json(epoch)?, archive.voucher_at(epoch));
+        let mut json = archive.reports_json(epoch, &archive.reports(epoch))?;
+        let voucher = archive.voucher_at(epoch);
         if voucher != last_voucher {
             json.voucher = voucher.as_deref().map(VoucherJson::from);
             last_voucher = voucher;

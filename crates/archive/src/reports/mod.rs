@@ -107,10 +107,14 @@ impl Archive {
         bound_mm(level_mm, by_seat(&roster, &reports).map(|(_, it)| it.level_mm), roster.quorum())
     }
 
-    /// `None` if it holds no report of the epoch. The caller adds the voucher.
-    pub(crate) fn reports_json(&self, epoch: Epoch) -> Option<ReportsJson> {
-        let (roster, reports) = (self.roster_at(epoch)?, self.reports(epoch));
-        let reports = Vec::from_iter(by_seat(&roster, &reports).map(ReportJson::from));
+    /// `None` if none of the reports is of the epoch's roster. The caller adds the voucher.
+    pub(crate) fn reports_json(
+        &self,
+        epoch: Epoch,
+        reports: &[SignedReport],
+    ) -> Option<ReportsJson> {
+        let roster = self.roster_at(epoch)?;
+        let reports = Vec::from_iter(by_seat(&roster, reports).map(ReportJson::from));
         reports.first()?;
         let (outcome, levels) = (self.outcome(epoch), reports.iter().map(|it| it.level_mm));
         let level_mm = outcome.and_then(Outcome::level_mm);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::extract::Query;
 use axum::{Json, Router};
+use basin_archive::dates::timestamp;
 use basin_archive::wire::{EventJson, OutcomeJson, PresentJson, RosterJson, Verdict};
 use basin_archive::{Limits, Server, Status, now_ms};
 use basin_protocol::roster::Change;
@@ -306,6 +307,28 @@ async fn p3_a_stream_keeps_the_witnesses_time_after_the_server_is_cut_off() {
                 verdict == Verdict::Unknown && (opened + count - 4..true_now()).contains(&epoch)
             );
         }
+    }
+}
+
+/// As when every clock was slow and is put right, so that the witnesses wait for their keepers.
+#[tokio::test]
+async fn p2_history_by_date_leaves_out_an_epoch_of_the_wall_clocks_past_only_on_a_quorums_word() {
+    let group = Group::unhurried();
+    let first = group.now() - 500;
+    let mut node = Node::keyed(1, &group, first);
+    node.serve_with(Limits::node(32), |it| it.for_relay());
+    let panel = node.meet_witnesses();
+    panel.say([later_by(-490); 3]);
+    node.record(&group.readings(first..first + 12));
+    node.catch_up();
+    eventually("it has caught up", async || node.archive.is_current()).await;
+    let end = timestamp(group.schedule.tick_ms(first + 99));
+    let path = format!("history.csv?from=1970-01-01&to={end}");
+    for (word, unknown) in [(Some(later_by(-490)), 0), (None, 88)] {
+        panel.say([word; 3]);
+        let answer = get(&node, &path).await;
+        let count = |status| str::from_utf8(&answer.body).unwrap().matches(status).count();
+        assert_eq!((count("signed"), count("unknown")), (12, unknown));
     }
 }
 

@@ -1,9 +1,11 @@
 //! A relay gets, checks, keeps and serves the reports behind each reading.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use basin_archive::wire::{OutcomeJson, ReportsJson};
-use basin_reading::{Epoch, Report, Schedule, SignedReport};
+use basin_protocol::roster::Change;
+use basin_reading::{Epoch, Member, Report, Schedule, SignedReport};
 use basin_relay::{ReportRetention, ReportedEvents};
 
 use crate::rig::{Group, Node, PATIENCE, Rig, RunningRelay, babbler, client, eventually, identity};
@@ -99,6 +101,57 @@ async fn reports_are_fetched_at_a_start_outlast_a_restart_and_reach_a_peer() {
     restarted.archive.record(&[rig.group.reading_of(newest + 1, 1100)]).unwrap();
     behind.until_holding(rig.group.reading_of(newest + 1, 1100)).await;
     assert_eq!(behind.archive.latest().unwrap().bound_mm, Some(350));
+}
+
+#[tokio::test]
+async fn a_newcomers_report_is_served_only_with_a_voucher_that_proves_it() {
+    let mut rig = Rig::new(Group::unhurried(), 9);
+    let (epoch, leaver) = (rig.group.now() - 1, rig.rosters.charter().stations[0].clone());
+    let incoming = Member { name: "new".into(), key: identity(77).key(), ..Member::clone(&leaver) };
+    rig.amend(epoch, Change::SwapStation { outgoing: leaver.key, incoming });
+    rig.start(0..1);
+    let witness = &rig.witnesses[0];
+    let all = [2..=30, 77..=77].map(|stations| reports(&rig, epoch, stations, 1000)).concat();
+    witness.archive.publish_reports(epoch, &all);
+    witness.record(&[rig.group.reading_of(epoch, 1000)]);
+    let relay = rig.relay();
+    until_holding(&relay, epoch, 30).await;
+    relay.until_holding(rig.group.reading_of(epoch, 1000)).await;
+    for (roster, count) in [(rig.rosters.charter(), 29), (rig.rosters.newest(), 30)] {
+        let signed = rig.group.vouch_for(roster);
+        witness.archive.publish_voucher(signed.clone());
+        eventually("the voucher arrives", async || {
+            relay.archive.voucher().as_ref() == Some(&signed)
+        })
+        .await;
+        let json = served(&relay, epoch).await.unwrap();
+        assert!(json.reports.iter().all(|it| it.check(&signed.voucher, epoch).is_ok()));
+        assert_eq!((json.reports.len(), json.voucher), (count, Some((&*signed).into())));
+    }
+}
+
+#[tokio::test]
+async fn a_restart_repeats_no_warning_though_its_readings_bound_has_changed() {
+    let mut rig = Rig::new(Group::on(Schedule { period_ms: 60_000, phase_ms: 0 }), 1);
+    let example = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/residents.toml");
+    rig.config.residents = Some(example.into());
+    rig.start(0..1);
+    let (relay, epoch) = (rig.relay(), rig.first_epoch);
+    rig.witnesses[0].archive.publish_reports(epoch, &doubtful(&rig, epoch));
+    until_holding(&relay, epoch, 27).await;
+    rig.witnesses[0].record(&[rig.group.reading_of(epoch, 6500)]);
+    let saved = || std::fs::read_to_string(rig.config.pin_dir.join("alerts-r07.json"));
+    eventually("the warning is saved", async || saved().is_ok_and(|it| it.contains("Major"))).await;
+    drop(relay);
+    rig.witnesses.clear();
+    std::fs::remove_dir_all(rig.config.data_dir.join("r07/reports")).unwrap();
+
+    let relay = rig.relay();
+    relay.archive.record(&[rig.group.reading_of(epoch + 1, 6500)]).unwrap();
+    // The alerts take a step each second, and nothing shows a step that changes nothing.
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    let feed = client().get(&relay.http, "/alerts.atom").await.unwrap();
+    assert_eq!(str::from_utf8(&feed.body).unwrap().matches("<entry>").count(), 1);
 }
 
 #[tokio::test]
