@@ -205,6 +205,29 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [188](bug-188-keyless-relay-lifts-a-warning.md) | A reload lifted a flood warning if the relay had lost the key | Fixed |
 | [189](bug-189-held-glitch.md) | One glitch of a gauge that measures seldom got it flagged | [Fixed](scoring-by-medians.md) |
 
+## The witnesses' agreement
+
+| Entry | About | Now |
+|---|---|---|
+| [witnesses-choose](witnesses-choose.md) | The witnesses choose the level | Stands |
+| [shares-as-votes](shares-as-votes.md) | A station's share is its vote | Stands |
+| [agreement-tests](agreement-tests.md) | Tests and judges that changed with the agreement | Stands |
+
+## Running a fleet on real rivers
+
+| Entry | About | Now |
+|---|---|---|
+| [fleet-health](fleet-health.md) | Seeing who is out, from the witnesses alone | Stands |
+| [joining](joining.md) | Joining, and adding a reach to running servers | Stands |
+| [backups](backups.md) | Backups | Stands |
+| [arm-packages](arm-packages.md) | ARM packages, and the units under systemd | Stands |
+| [changing-the-wire-format](changing-the-wire-format.md) | Changing the wire format without an outage | Stands |
+| [limiting-history](limiting-history.md) | Limiting history | Stands |
+| [calibration-tables](calibration-tables.md) | Calibration tables | Stands |
+| [evidence](evidence.md) | Reports travel ahead of their reading | Stands |
+| [the-python-client](the-python-client.md) | The Python client | Stands |
+| [drawing-the-river](drawing-the-river.md) | Drawing the basin as a river | Stands |
+
 ## One change for each family of bugs
 
 | Entry | About | Now |
@@ -237,7 +260,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [reaches-apart](reaches-apart.md) | A thread and a set of links for each reach | Stands, but for the shared socket |
 | [flooded-basin](flooded-basin.md) | Smaller rations, a socket for each reach, and fewer ceremonies | Stands |
 | [the-honest-end](the-honest-end.md) | Among few reports, the expected level is favoured | Went, but for ties ([bug 8](bug-08-minority-of-lies.md)) |
-| [dying-leaders](dying-leaders.md) | A leader that shows no signature is replaced | Stands |
+| [dying-leaders](dying-leaders.md) | A leader that shows no signature is replaced | Went, with the terms: see [witnesses-choose](witnesses-choose.md) |
 | [a-2-gb-plan](a-2-gb-plan.md) | Fewer bytes, and hedged attempts: tried or weighed, and not kept | Stands |
 | [scale](scale.md) | 320 reaches on four witnesses, started at once | Stands |
 | [slow-links](slow-links.md) | Processor time in the simulator; Δ and period for LTE-M and satellite | Stands |
