@@ -27,10 +27,12 @@ CONFIG = """
 # 503 is how the API says "not yet", and the description covers it.
 not_a_server_error.expected-statuses = ["2xx", "4xx", "503"]
 
-# No schema can say that `from` is not after `to`, or that an order is genuine.
+# No schema can say that `from` is not after `to`, that an order is genuine, or that an
+# application fits in 480 bytes.
 [[operations]]
 include-operation-id = [
     "listOutcomes", "listPages", "listMissedProofs", "listReports", "getHistory", "handInOrder",
+    "handInApplication",
 ]
 checks.positive_data_acceptance.expected-statuses = ["2xx", "400", "404", "503"]
 """
