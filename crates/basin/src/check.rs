@@ -16,7 +16,7 @@ use clap::ValueEnum;
 use toml::Table;
 
 use crate::joining::applicant::Applicant;
-use crate::joining::reach_of;
+use crate::joining::{reach_of, sandbox};
 use crate::system::{note, say};
 
 #[derive(clap::Args)]
@@ -113,8 +113,8 @@ impl Findings {
         match kind {
             Kind::Station => self.station(&StationConfig::load(path)?, path),
             Kind::Witness => self.witness(&WitnessConfig::load(path)?),
-            Kind::Relay => self.relay(&basin_relay::Config::load(path)?),
-            Kind::Dam => self.dam(&basin_dam::Config::load(path)?),
+            Kind::Relay => self.relay(&basin_relay::Config::load(path)?, path),
+            Kind::Dam => self.dam(&basin_dam::Config::load(path)?, path),
             Kind::Residents => {
                 basin_residents::Config::parse(&std::fs::read_to_string(path)?)
                     .map_err(|it| anyhow!(it))?;
@@ -139,6 +139,9 @@ impl Findings {
         }
         if let SensorConfig::Trace { path, .. } = &config.sensor {
             self.of("sensor.path", Trace::load(path));
+        }
+        for (file, _) in sandbox::sensor_files(&config.sensor) {
+            self.of("sensor", sandbox::check_visible(path, &file));
         }
         let is_founder = !config.charter.exists() && Applicant::path_beside(path).exists();
         self.notes.extend(is_founder.then(|| "`charter`: it will come from the witnesses".into()));
@@ -210,7 +213,7 @@ impl Findings {
         (sound, charters.intended())
     }
 
-    fn relay(&mut self, config: &basin_relay::Config) {
+    fn relay(&mut self, config: &basin_relay::Config, path: &Path) {
         self.address("http", &config.http);
         config.listen.iter().for_each(|it| self.address("listen", it));
         self.of("data_dir", check_dir(&config.data_dir));
@@ -219,19 +222,24 @@ impl Findings {
         for reach in &reaches {
             self.of("pin_dir", load_pin(&config.pin_dir.join(format!("{reach}.pem"))));
         }
-        if let Some(path) = &config.residents {
-            self.of("residents", basin_residents::Config::load(path, &reaches).map_err(Into::into));
+        if let Some(file) = &config.residents {
+            self.of("residents", sandbox::check_visible(path, file));
+            self.of("residents", basin_residents::Config::load(file, &reaches).map_err(Into::into));
         }
     }
 
-    fn dam(&mut self, config: &basin_dam::Config) {
+    fn dam(&mut self, config: &basin_dam::Config, path: &Path) {
         self.of("evidence_dir", check_dir(&config.evidence_dir));
         config.modbus.iter().for_each(|it| self.address("modbus", it));
         for reach in &config.reaches {
             self.of("reaches.key_file", reach.key());
+            self.of("reaches.key_file", sandbox::check_visible(path, &reach.key_file));
         }
         if let Some(broker) = &config.mqtt {
             self.of("mqtt.password_file", broker.password());
+            if let Some(file) = &broker.password_file {
+                self.of("mqtt.password_file", sandbox::check_visible(path, file));
+            }
         }
     }
 }

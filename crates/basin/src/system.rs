@@ -45,7 +45,8 @@ pub fn run_program(command: &mut Command) -> Result<()> {
     let program = command.get_program().display().to_string();
     let output = command.output().with_context(|| format!("cannot run {program}"))?;
     let said = String::from_utf8_lossy(&output.stderr);
-    ensure!(output.status.success(), "{program} has failed: {}", said.trim());
+    let why = if said.trim().is_empty() { &output.status.to_string() } else { said.trim() };
+    ensure!(output.status.success(), "{program} has failed: {why}");
     Ok(())
 }
 

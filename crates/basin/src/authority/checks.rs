@@ -25,6 +25,7 @@ pub fn check(lists: &[(Register, List)], others: &[Register]) -> Result<Vec<Stri
         warnings.extend(warn_of_delta(&register.newest(), &outcome));
         warnings.extend(calibrations::check(&register.newest(), &outcome)?);
         check_holders(list, &outcome)?;
+        check_addresses(Some(&register.newest()), &outcome)?;
         for station in new_stations(list) {
             check_home(station, register, lists.iter().map(|(it, _)| it).chain(others))?;
             if let Some((other, _)) =
@@ -63,6 +64,27 @@ fn check_home<'a>(
         ),
         None => Ok(()),
     }
+}
+
+/// Only one witness can answer at an address, so a second would be out from the start.
+/// A pair that the roster `before` has already does not hold up other orders.
+pub fn check_addresses(before: Option<&Roster>, after: &Roster) -> Result<()> {
+    let is_old =
+        |member: &Member| before.is_some_and(|it| it.witnesses.iter().any(|it| **it == *member));
+    for (index, one) in after.witnesses.iter().enumerate() {
+        for other in after.witnesses[..index].iter().filter(|it| !(is_old(it) && is_old(one))) {
+            for (address, taken) in [(&one.peer, &other.peer), (&one.http, &other.http)] {
+                ensure!(
+                    !address.eq_ignore_ascii_case(taken),
+                    "the witnesses {} and {} of {} would have the same address, {address}, where only one can answer",
+                    other.name,
+                    one.name,
+                    after.reach
+                );
+            }
+        }
+    }
+    Ok(())
 }
 
 /// O7: more names than this can only be a mistake, for the rest could not sign.

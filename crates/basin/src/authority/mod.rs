@@ -14,7 +14,7 @@
 pub mod amend;
 pub mod bundle;
 pub mod calibrations;
-mod checks;
+pub mod checks;
 pub mod courier;
 mod delivery;
 mod draft;

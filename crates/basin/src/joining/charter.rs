@@ -9,6 +9,7 @@ use basin_node::{CharterFile, MemberEntry};
 use basin_reading::{Member, ReachId, Roster};
 
 use super::{desk, fingerprint, reach_of};
+use crate::authority::checks::check_addresses;
 use crate::authority::key::load_authority;
 use crate::authority::order::is_confirmed;
 use crate::authority::register::Register;
@@ -77,6 +78,7 @@ pub fn run(args: Args) -> Result<()> {
         founding_witnesses,
     };
     let charter = file.roster()?;
+    check_addresses(None, &charter)?;
     say(describe(&charter)).ok().context("the charter cannot be shown, so nothing is signed")?;
     warn_of_a_short_period(period_ms, Timing { witnesses: charter.witness_quorum(), delta_ms });
     ensure!(args.yes || is_confirmed()?, "nothing is signed");

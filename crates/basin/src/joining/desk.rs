@@ -15,7 +15,7 @@ use futures_util::future::join_all;
 use serde_json::json;
 
 use super::enrolment::Enrolment;
-use super::{fingerprint, parse_name};
+use super::{FINGERPRINT_DIGITS, fingerprint, parse_name};
 use crate::authority::register::Register;
 use crate::authority::sheet::read_entry;
 use crate::show;
@@ -123,7 +123,10 @@ impl Desk {
     }
 
     fn find(&self, name: &str, given: &str) -> Result<&Member> {
-        let digits = |text: &str| text.to_ascii_lowercase().replace(['-', ' ', ':'], "");
+        ensure!(
+            is_hex(given) && digits(given).len() == FINGERPRINT_DIGITS,
+            "{given:?} is no fingerprint, which has {FINGERPRINT_DIGITS} of the digits 0-9 and a-f. Ask {name} again"
+        );
         let known = self.applicants.values().map(|(it, _)| it).chain(self.confirmed.values());
         let mut named = known.filter(|it| it.name.eq_ignore_ascii_case(name)).peekable();
         ensure!(
@@ -203,13 +206,46 @@ fn read_list(path: &Path) -> Result<Vec<[String; 2]>> {
     Ok(rows.map(|row| HEADER.map(|column| cell(&row, column))).collect())
 }
 
+fn digits(fingerprint: &str) -> String {
+    fingerprint.to_ascii_lowercase().replace(|it: char| !it.is_alphanumeric(), "")
+}
+
+fn is_hex(text: &str) -> bool {
+    digits(text).bytes().all(|it| it.is_ascii_hexdigit())
+}
+
+/// A fingerprint that was taken down by telephone may have spaces between its groups.
 fn in_pairs(text: &str) -> Result<Vec<[String; 2]>> {
-    let words = text.split([' ', '\t', '\n', ',', ';']).filter(|it| !it.is_empty());
-    let words = Vec::from_iter(words.map(String::from));
-    let (pairs, rest) = words.as_chunks();
-    ensure!(
-        rest.is_empty(),
-        "each name needs its fingerprint, like r01-s31 5be1-07c4-9a3d-e2f0-61b8"
-    );
-    Ok(pairs.into())
+    let words = text.split(|it: char| it.is_whitespace() || ",;".contains(it));
+    let (mut words, mut pairs) = (words.filter(|it| !digits(it).is_empty()).peekable(), Vec::new());
+    while let Some(name) = words.next() {
+        let mut given = words
+            .next()
+            .map(String::from)
+            .context("each name needs its fingerprint, like r01-s31 5be1-07c4-9a3d-e2f0-61b8")?;
+        while let Some(group) =
+            words.next_if(|it| is_hex(it) && digits(&given).len() < FINGERPRINT_DIGITS)
+        {
+            given = format!("{given}-{group}");
+        }
+        pairs.push([name.into(), given]);
+    }
+    Ok(pairs)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fingerprint_is_read_however_its_groups_are_separated() {
+        for separator in ["-", " ", "", ":", " - ", "\u{2013}", "\u{a0}"] {
+            let given = ["E1FC", "6328", "7D05", "BEBF", "42EF"].join(separator);
+            // The second name could pass for a group of digits.
+            let pairs = in_pairs(&format!("w2 {given} face {given}")).unwrap();
+            let read =
+                Vec::from_iter(pairs.iter().map(|[name, it]| format!("{name} {}", digits(it))));
+            assert_eq!(read, ["w2 e1fc63287d05bebf42ef", "face e1fc63287d05bebf42ef"]);
+        }
+    }
 }

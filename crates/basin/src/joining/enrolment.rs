@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use basin_cluster::Address;
+use basin_cluster::{Address, Layout};
 use basin_node::config::read_toml;
 use basin_node::config::text::{node_key, parse_proved_key};
 use basin_node::files::{self, PRIVATE_MODE};
@@ -62,7 +62,7 @@ pub struct Reach {
 
 impl Enrolment {
     pub fn path_in(desk: &Path) -> PathBuf {
-        desk.join("basin.enrolment")
+        desk.join(Layout::ENROLMENT)
     }
 
     pub fn application(&self, member: Member) -> Application {
@@ -104,13 +104,20 @@ impl Reach {
 
 pub async fn run(args: Args) -> Result<()> {
     let path = Enrolment::path_in(&args.dir);
+    let servers = Vec::from_iter(args.witnesses.iter().chain(&args.relays).map(Address::to_string));
+    let mut seen = BTreeSet::new();
+    for address in servers.iter().map(|it| it.to_ascii_lowercase()) {
+        ensure!(
+            seen.insert(address.clone()),
+            "{address} is given twice, but each witness and relay needs its own address"
+        );
+    }
     let given = args.authority.as_deref().map(read_authority).transpose()?;
     let last = path.exists().then(|| read_toml::<Enrolment>(&path)).transpose()?;
     fs::create_dir_all(&args.dir).with_context(|| format!("cannot make {}", args.dir.display()))?;
     // This refuses two charters of one reach.
     Register::open_any(&args.dir)?;
-    // After a restore, every witness that the desk knows may have left.
-    let servers = Vec::from_iter(args.witnesses.iter().chain(&args.relays).map(Address::to_string));
+    // After a restore, every witness that the desk knows may have left, so `servers` are asked too.
     let fetched =
         in_each(CharterFile::find_in(&args.dir)?, async |it| Reach::fetch(&it, &servers).await);
     let (reaches, registers): (_, Vec<_>) = fetched.await?.into_iter().unzip();
@@ -146,6 +153,16 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 fn read_authority(path: &Path) -> Result<NodeKey> {
-    let read = || anyhow::Ok(parse_proved_key(basin_node::table::text(&fs::read(path)?).trim())?);
+    const ADVICE: &str = "`basin keygen authority.key --show` prints the public half";
+    let read = || {
+        let bytes = fs::read(path)?;
+        let text = basin_node::table::text(&bytes);
+        ensure!(!text.trim().is_empty(), "it is empty. {ADVICE}");
+        ensure!(
+            !text.contains("PRIVATE KEY"),
+            "it is the secret half, which the desk does not need. {ADVICE}"
+        );
+        Ok(parse_proved_key(text.trim())?)
+    };
     read().with_context(|| format!("cannot use --authority {}", path.display()))
 }

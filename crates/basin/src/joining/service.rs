@@ -9,11 +9,11 @@ use std::{env, thread};
 
 use anyhow::{Context, Result, ensure};
 use basin_cluster::{Role, Running};
+use basin_node::StationConfig;
 
+use super::sandbox::{self, NODES};
 use crate::system::{note, run_program};
 
-/// Where the units look.
-const NODES: &str = "/var/lib/basin/nodes";
 /// A process that cannot have its port or its files has ended by then.
 const FIRST_MOMENTS: Duration = Duration::from_secs(1);
 
@@ -48,6 +48,14 @@ impl<'a> Service<'a> {
         }
         let owner = format!("basin-{}:basin", self.role);
         run_program(Command::new("chown").args(["-R", &owner]).arg(&self.dir))
+    }
+
+    /// A station that may not read its gauge would start all the same, and never report.
+    pub fn check_sensor(&self) -> Result<()> {
+        if !self.has_unit || self.role != Role::Station {
+            return Ok(());
+        }
+        sandbox::check_permitted(&StationConfig::load(&self.config())?.sensor)
     }
 
     /// One that is running already is told to look for new charters.

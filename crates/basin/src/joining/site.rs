@@ -93,7 +93,8 @@ impl Args {
             .with_context(|| format!("{} cannot be set up as a {}", self.name, self.role))?;
         // Only now is the directory known to be this role's, whose user may read no other's secrets.
         let applying = self.furnish(&site, &config, enrolment);
-        service.take_ownership().and(applying)
+        let applying = service.take_ownership().and(applying)?;
+        service.check_sensor().map(|()| applying)
     }
 
     fn furnish(&self, site: &Site, config: &Path, enrolment: &Enrolment) -> Result<Option<Member>> {

@@ -133,6 +133,7 @@ fn commission_the_first_reach(sites @ Sites { rig, .. }: &Sites) {
     sites.await_waiting(&[&STATIONS[..3], &WITNESSES].concat());
     rig.refuses(&format!("confirm desk {stranger}"), &["r01-s99 is not waiting"]);
     rig.refuses("confirm desk w1 0000-0000-0000-0000-0000", &["another fingerprint"]);
+    rig.refuses("confirm desk w1 0000 0000 0000 0000", &["is no fingerprint"]);
     rig.refuses(&format!("charter desk r01 {SETTINGS}"), &["0 stations of r01 are confirmed"]);
 
     rig.write("sites.txt", &lines.to_uppercase());

@@ -21,6 +21,7 @@ mod readings;
 mod recovering;
 mod reputation;
 mod rig;
+mod slips;
 mod sloping_reach;
 mod swaps;
 mod unreachable;

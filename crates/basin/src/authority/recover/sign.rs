@@ -10,6 +10,7 @@ use basin_reading::Member;
 use super::order::{Checked, RecoveryOrder, hash};
 use super::words;
 use crate::authority::bundle::{Bundle, Chain};
+use crate::authority::checks::check_addresses;
 use crate::authority::key::load_authority;
 use crate::authority::order::is_confirmed;
 use crate::authority::register::Register;
@@ -119,6 +120,7 @@ impl Terms {
             let number = signer.next_number(&register, finding.last_number + 1);
             let wishes = self.wishes(&register, newcomers, number);
             let draft = Draft::new(evidence, finding, wishes).with_context(refused)?;
+            check_addresses(Some(&register.newest()), &draft.roster)?;
             paragraphs.push(words::draft(&register, &draft));
             let amendment = draft.sign(&keys).with_context(refused)?;
             let chain = Chain::of(&register)?;
