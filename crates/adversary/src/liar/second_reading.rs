@@ -1,6 +1,7 @@
 //! Mints every reading that honest stations will sign, and shows each to its own side first.
 //!
-//! Each side gets its signature 2Δ after it is made. The rest are left that time to sign another.
+//! Each side gets its signature 5Δ after it is made. The rest are left that time to sign another, and
+//! the honest coordinators to join in and meet the lying stations (A8).
 
 use basin_protocol::history;
 use basin_protocol::wire::Message;
@@ -42,7 +43,7 @@ impl Trick for SecondReading {
             let letter = |to| Letter { to, message: news(plot.epoch(), level_mm, signature) };
             let side = letter(plot.keys(plot.side(level_mm)));
             let gang = letter(if self.readings == 1 { plot.fellows() } else { Vec::new() });
-            let side_ms = plot.now_ms + 2 * plot.delta_ms();
+            let side_ms = plot.now_ms + 5 * plot.delta_ms();
             plot.post_at(side_ms, side);
             plot.post_at(side_ms, gang);
         }
