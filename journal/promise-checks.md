@@ -471,3 +471,47 @@ Each failure was traced to the check itself, and none of the three is mended yet
 
 With seed 229, P1 to P3, P5, P7, P11, P13, P15 to P17, P24 and P29 were broken by their plain words only. P1 and P15 took two lying witnesses.
 P22, P26 and P59, which seed 193 broke, held in all three whole runs.
+
+## The check after the witnesses' agreement
+
+It was changed by somebody who wrote none of the agreement, the reports or the fleet.
+
+| Fault of the check | Mend |
+|---|---|
+| P19 in `long-outage` | The recorder notes events as they arrive, and the judge parses them. The limit is as it was |
+| P46 in `operator-mishaps` | Rosters are compared without the witnesses' votes and round. The cause is now seen: with seed 252 the two files differed in those bytes alone. Ten tries in a row on a small reach had not shown it |
+| P20's planted breach | It goes into a stream that resumed after `first_epoch`, and carried the next epoch |
+
+| Earlier allowance | Verdict |
+|---|---|
+| 503 for `roster`, or `unknown`, without a quorum | Kept: the contract says so |
+| A dam's age 250 ms too high | Kept: `docs/dams.md` allows a question's way to the witnesses. The figure is still the check's own |
+| `not judged` on the first page | Kept: `docs/reputation.md` says so |
+| `/healthz` after a recovery | Narrowed to servers that have started since, as in `docs/recovery.md` |
+| Any repeated alert in `blackouts` | Removed. A warning may be repeated only if that relay said `unknown` of an epoch between the two. The wide excuse would have hidden find 1 |
+
+Two allowances are new. P2 is held only to the tolerance if two witnesses lie and fewer than two honest ones are up, as the agreement's design says. `three-lying-witnesses` shows it: 14 of 33 readings were out of range, each within its `bound_mm`.
+And an alert gets the documented 4 s more, if its relay lacks one of the two epochs before the reading. P99 to P103, eight scenarios and twelve planted breaches are new.
+
+| Commit | Seed | What ran | Broken within the documents' conditions, as the judge knows them |
+|---|---|---|---|
+| 0c82874 | 241 | 5 | P99 to P101, which that build lacked. P87, because the check did not know the 4 s |
+| b0f028b with the reports | 242 | 4 | P52: a new scenario emptied six of ten stations and three witnesses, which loses the key. It now takes four stations at most. One planted breach was not seen, because the planter did not sign CSV rows again |
+| da70b1b | 251 | Stopped after a minute, since other work filled its cores | Not judged |
+| da70b1b | 252 | **All 80:** 17,735 epochs, 1,962,856 answers | **P68, P100 and P101:** finds 1 to 3. The judge also wanted a report from a station without a sensor, three times. 64 of 64 planted breaches were seen |
+| da70b1b | 253 | 8 written for one trial: more liars in mid-epoch, and broken settings reloaded in a flood | Finds 4 to 6 |
+| 788965e with the mends | 254 | 11, and three lying witnesses among 14 liars of three kinds | P33, twice: three lying witnesses let no reading be signed, which is past its conditions |
+| ca48c3e | 257 | **All 80:** 17,787 epochs, 1,945,193 answers | **P102:** find 7. 64 of 64 planted breaches were seen |
+
+| Find | What was seen | Outcome |
+|---|---|---|
+| 1 | A restarted relay repeated a flood warning. An alert held its reading's `bound_mm`, and the kill had taken the reports | Fixed |
+| 2 | `reports` listed a newcomer beside the old voucher: for a moment after a swap, and for good at a relay that had missed a whole roster | `epochs/{e}/reports` leaves out what its voucher cannot prove. A range of `reports` still has such reports, since relays copy from it |
+| 3 | While a reach waited for `confirm-clock`, `history.csv` gave 200 without the ended epochs | Fixed: they are `unknown` |
+| 4 | All three honest witnesses were rolled back beside a hoarding one, just after a reading. Two gave the epoch before as `latest` for 0.55 s (P12) | Open. Every witness was faulty. The judge was given no excuse for it |
+| 5 | Among `plead` liars and a lying witness, a witness was emptied together with two stations. Their shares never came back, no new sharing was made, and further losses took the key | Two witnesses had lost or withheld the parts, which is a limit. `docs/guarantees.md` now says that it can cost the key |
+| 6 | In that run `basin fleet` twice counted stations without a share as `ok`, for one answer just after they restarted | Open |
+| 7 | Two flooding liars were still `late`, and not `offline`, 4.1 epochs after they were killed. By 6 epochs they were `offline`. The margin was right | Open. It was not load: two others that died with them were `offline` in time. The likely cause is that witnesses date a queued message when they read it |
+
+The mends of finds 1 to 3 are the checker's own, so nobody else has checked them. Each has a test in `crates/relay/tests` that fails without it.
+Both whole runs broke P1 to P3, P5, P7, P11, P13, P16, P17, P24 and P29 by their plain words only.
