@@ -2,6 +2,9 @@
 
 const heightOf = (stage) => stage?.level_mm ?? -Infinity;
 
+/** Whether the reading is measured from the same datum as the stages. */
+export const isOnDatum = ({ stage_epochs }, { epoch }) => !(epoch < stage_epochs?.start || epoch >= stage_epochs?.end);
+
 /** Only a stage that the river has already reached gets the benefit of the hysteresis. */
 function nextStage({ stages, hysteresis_mm }, held, { level_mm }) {
   const leeway_mm = (stage) => (stage.level_mm <= heightOf(held) ? hysteresis_mm : 0);
@@ -14,7 +17,7 @@ export const isCalm = (info, reading) => !nextStage(info, { level_mm: Infinity }
 /** The stage after these readings, and the last of them that raised it and that lowered it. */
 export function courseOf(info, readings) {
   const course = {};
-  for (const reading of readings.filter(Boolean).sort((a, b) => a.epoch - b.epoch)) {
+  for (const reading of readings.filter((it) => it && isOnDatum(info, it)).sort((a, b) => a.epoch - b.epoch)) {
     const stage = nextStage(info, course.stage, reading);
     if (heightOf(stage) > heightOf(course.stage)) course.rose = reading;
     if (heightOf(stage) < heightOf(course.stage)) course.fell = reading;

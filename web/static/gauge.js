@@ -3,7 +3,7 @@
 // The flood stage follows from checked readings alone, however old. Only a newer one lifts a warning:
 // not silence, a forgery, a replay, a reload or a relay that knows less.
 
-import { courseOf, isCalm } from "./course.js";
+import { courseOf, isCalm, isOnDatum } from "./course.js";
 import { savedReading, savedTurns, saveReadings } from "./memory.js";
 import { verifierFor } from "./verify.js";
 import { clock, duration, marks, metres, trend } from "./words.js";
@@ -67,8 +67,10 @@ export class Gauge {
   }
 
   /** Takes what the server calls its latest reading, and any that it gives for the trend and the stage. */
-  async offer({ latest, earlier, turns }) {
+  async offer({ latest, earlier, turns, stage_epochs }) {
     if (latest?.status !== "signed") return;
+    // The datum has changed since this page was written, and the page will soon load itself anew.
+    if (isOnDatum(this.info, latest) && !isOnDatum({ stage_epochs }, latest)) return;
     this.forged = !(await this.isGenuine(latest));
     if (this.forged) return;
     if (latest.epoch > (this.arrivals[0]?.epoch ?? -1)) {
@@ -148,7 +150,8 @@ export class Gauge {
     }
     // Just below a stage, only the past says whether a warning stands.
     const isKnown = this.knowsPast || isCalm(this.info, this.latest);
-    const calm = this.info.stages.length && isKnown ? "Below flood stages" : "";
+    const verdict = isOnDatum(this.info, this.latest) ? "Below flood stages" : "Flood stage unknown";
+    const calm = this.info.stages.length && isKnown ? verdict : "";
     return {
       level,
       trend: trend(this.earlier, this.latest, this.info),

@@ -26,7 +26,7 @@ async function get(path) {
 export const getJson = async (path) => (await get(path)).json();
 
 /** The key and the stages come with the page, so one that is left open loads itself anew when they change. */
-async function followSettings() {
+export async function followSettings() {
   const page = new DOMParser().parseFromString(await (await get(location.pathname)).text(), "text/html");
   const shown = new Map(byReach(document));
   const hasChanged = ([reach, now]) => shown.has(reach) && shown.get(reach) !== now;

@@ -1,5 +1,6 @@
 // The basin as a river from source to mouth, which is wider where the water is higher.
 
+import { isOnDatum } from "./course.js";
 import { setText } from "./gauge.js";
 import { marks } from "./words.js";
 
@@ -9,9 +10,10 @@ const [NARROWEST, LOW_WATER, BANKS, HIGHEST_STAGE] = [8, 18, 44, 90];
 const DEFAULT_DEPTH_MM = 1000;
 
 /** Reaches differ in datum and depth, so each is measured by its own usual range and stages. */
-function width({ info: { stages, usual_mm }, latest }) {
+function width({ info, latest }) {
+  const { stages, usual_mm } = info;
   const banks_mm = stages[0]?.level_mm;
-  if (!latest || banks_mm === undefined) return LOW_WATER;
+  if (!latest || banks_mm === undefined || !isOnDatum(info, latest)) return LOW_WATER;
   const flood_mm = stages.at(-1).level_mm - banks_mm || DEFAULT_DEPTH_MM;
   const over_mm = latest.level_mm - banks_mm;
   if (over_mm >= 0) return Math.min(100, BANKS + ((HIGHEST_STAGE - BANKS) * over_mm) / flood_mm);

@@ -334,6 +334,11 @@ impl Archive {
         self.roster_at(self.schedule().epoch_at(self.present_ms()))
     }
 
+    /// The epochs of the last unbroken run of rosters that pass the test.
+    pub fn last_run_of_rosters(&self, passes: impl Fn(&Roster) -> bool) -> std::ops::Range<Epoch> {
+        lock(&self.0.rosters).last_run(passes)
+    }
+
     pub(crate) fn has_listed_witness(&self, key: &NodeKey) -> bool {
         lock(&self.0.rosters).has_listed_witness(key)
     }

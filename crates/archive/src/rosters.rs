@@ -1,5 +1,6 @@
 //! A reach's rosters, which a server holds in memory and hands on with the amendments that prove them.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use basin_reading::{ChainPosition, Epoch, NodeKey, Roster};
@@ -29,6 +30,16 @@ impl Chain {
 
     pub fn at(&self, epoch: Epoch) -> Option<&Arc<Roster>> {
         self.rosters.iter().rfind(|roster| roster.from_epoch <= epoch)
+    }
+
+    /// The epochs of the last unbroken run of rosters that pass the test. Without rosters, all.
+    pub fn last_run(&self, passes: impl Fn(&Roster) -> bool) -> Range<Epoch> {
+        let Some(last) = self.rosters.iter().rposition(|it| passes(it)) else {
+            return 0..if self.rosters.is_empty() { Epoch::MAX } else { 0 };
+        };
+        let first = self.rosters[..last].iter().rposition(|it| !passes(it)).map_or(0, |it| it + 1);
+        let from_epoch = |at: usize| self.rosters.get(at).map_or(Epoch::MAX, |it| it.from_epoch);
+        from_epoch(first)..from_epoch(last + 1)
     }
 
     pub fn has_listed_witness(&self, key: &NodeKey) -> bool {

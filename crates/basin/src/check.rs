@@ -218,13 +218,19 @@ impl Findings {
         config.listen.iter().for_each(|it| self.address("listen", it));
         self.of("data_dir", check_dir(&config.data_dir));
         self.of("pin_dir", check_dir(&config.pin_dir));
-        let (_, reaches) = self.charters("charters", &config.charters);
+        let (sound, reaches) = self.charters("charters", &config.charters);
         for reach in &reaches {
             self.of("pin_dir", load_pin(&config.pin_dir.join(format!("{reach}.pem"))));
         }
         if let Some(file) = &config.residents {
             self.of("residents", sandbox::check_visible(path, file));
-            self.of("residents", basin_residents::Config::load(file, &reaches).map_err(Into::into));
+            let loaded = basin_residents::Config::load(file, &reaches).map_err(Into::into);
+            for place in self.of("residents", loaded).into_iter().flat_map(|it| it.reaches) {
+                let rosters = sound.iter().find(|it| it.charter().reach == place.reach);
+                // A relay learns later rosters than these, so only a datum that they have is sure.
+                let roster = rosters.map(Rosters::newest).filter(|it| it.annex.datum.is_some());
+                self.notes.extend(roster.and_then(|it| place.datum_fault(it)));
+            }
         }
     }
 

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 
 use basin_archive::wire::text;
-use basin_reading::ReachId;
+use basin_reading::{Datum, ReachId};
 use serde::{Deserialize, Serialize};
 
 use crate::ResidentsError;
@@ -72,6 +72,9 @@ pub struct Place {
     /// The page draws the reaches of each river apart.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub river: Option<String>,
+    /// What the levels here are measured from. Without it, from the gauges' own zero.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub datum: Option<Datum>,
     /// The lowest and the highest level of ordinary days.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub usual_mm: Option<[i32; 2]>,
@@ -162,8 +165,8 @@ impl Issuer {
 impl Place {
     pub fn unnamed(reach: ReachId) -> Self {
         let (name, hysteresis_mm) = (format!("Reach {reach}"), Self::usual_hysteresis_mm());
-        let (river, usual_mm, polygon, geocodes, stages) = Default::default();
-        Self { reach, name, river, usual_mm, polygon, geocodes, hysteresis_mm, stages }
+        let (river, datum, usual_mm, polygon, geocodes, stages) = Default::default();
+        Self { reach, name, river, datum, usual_mm, polygon, geocodes, hysteresis_mm, stages }
     }
 
     fn usual_hysteresis_mm() -> u32 {

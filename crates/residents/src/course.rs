@@ -4,7 +4,10 @@
 //! The first reading at a stage raises it, since a signed reading needs no second opinion. The stage
 //! ends only when the river is more than `hysteresis_mm` below it, so ripples change nothing.
 
+use std::ops::Range;
+
 use basin_archive::wire::OutcomeJson;
+use basin_reading::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::{Place, Stage};
@@ -50,6 +53,12 @@ impl Course {
             course.observe(place, reading);
         }
         course
+    }
+
+    /// Without the readings of other epochs.
+    pub fn within(self, epochs: &Range<Epoch>) -> Self {
+        let keep = |it: Option<OutcomeJson>| it.filter(|it| epochs.contains(&it.epoch));
+        Self { rose: keep(self.rose), fell: keep(self.fell), latest: keep(self.latest) }
     }
 
     pub fn turns(&self) -> impl Iterator<Item = OutcomeJson> + use<> {

@@ -6,6 +6,7 @@
 mod alerts;
 mod config;
 mod course;
+mod datum;
 mod page;
 mod words;
 

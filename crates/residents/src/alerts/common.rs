@@ -36,8 +36,9 @@ pub struct Common {
 impl Common {
     /// Begins at the last calm reading up to this epoch, since nothing before that matters.
     pub fn from_before(settings: &Settings, archive: &Archive, epoch: Epoch) -> Self {
-        let earliest = archive.earliest_epoch();
-        let first = epoch.saturating_sub(LOOK_BACK_EPOCHS).max(earliest.unwrap_or(0));
+        let start = settings.place.stage_epochs(archive).start;
+        let earliest = archive.earliest_epoch().map(|it| it.max(start));
+        let first = epoch.saturating_sub(LOOK_BACK_EPOCHS).max(earliest.unwrap_or(start));
         let calm = outcomes(archive, first, epoch).rfind(|it| is_calm(&settings.place, *it));
         let next = calm.map_or(first, |it| it.epoch);
         Self { next, is_whole: Some(next) == earliest, ..Self::default() }

@@ -1,5 +1,6 @@
 //! What a consumer of the feed is left with, whatever relays have lost or been set to.
 
+mod datum;
 mod random;
 mod served;
 mod settings;

@@ -38,7 +38,12 @@ impl Watcher {
         if uptime_ms < PATIENCE_MS && latest.is_none_or(|it| it.time_ms < at.fresh_from_ms) {
             return;
         }
-        let Some(latest) = latest else { return given.update(settings, &Common::default(), at) };
+        let epochs = settings.place.stage_epochs(archive);
+        given.course = given.course.within(&epochs);
+        self.common.take_if(|it| it.course != it.course.within(&epochs));
+        let Some(latest) = latest.filter(|it| epochs.contains(&it.epoch)) else {
+            return given.update(settings, &Common::default(), at);
+        };
 
         // Far enough back to meet its own last warning, and any of another relay that has not expired.
         let warning = given.alerts.back().filter(|it| it.is_warning());

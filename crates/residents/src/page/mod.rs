@@ -7,6 +7,7 @@ pub mod assets;
 mod history;
 mod notice;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use askama::Template;
@@ -19,7 +20,7 @@ use axum::{Json, Router};
 use basin_archive::wire::text::Text;
 use basin_archive::wire::{OutcomeJson, text};
 use basin_archive::{Cache, Refusal, Segments, now_ms};
-use basin_reading::{ReachId, Reading};
+use basin_reading::{Epoch, ReachId, Reading};
 use serde::Serialize;
 
 use self::history::{SPANS, recent_epochs};
@@ -60,6 +61,7 @@ struct Settings<'a> {
     steady_after_ms: u64,
     steady_mm: u32,
     stages: &'a [Stage],
+    stage_epochs: Range<Epoch>,
     datum: Option<String>,
     usual_mm: Option<[i32; 2]>,
     hysteresis_mm: u32,
@@ -75,6 +77,8 @@ struct Readings {
     latest: Option<OutcomeJson>,
     earlier: Option<OutcomeJson>,
     turns: Vec<OutcomeJson>,
+    /// Tells an open page that its own are out of date.
+    stage_epochs: Range<Epoch>,
 }
 
 /// A reach's line in the plain table.
@@ -85,6 +89,8 @@ struct Row<'a> {
     trend: &'static str,
     /// Of the latest reading, however old.
     stage: Option<&'a Stage>,
+    /// The latest reading is on another datum than the stages.
+    is_off_datum: bool,
 }
 
 impl Row<'_> {
@@ -107,6 +113,7 @@ impl Reach {
             steady_after_ms: STEADY_AFTER_MS,
             steady_mm: STEADY_MM,
             stages: &self.place.stages,
+            stage_epochs: self.place.stage_epochs(&self.archive),
             datum: roster.and_then(|it| Some(it.annex.datum.as_ref()?.to_string())),
             usual_mm: self.place.usual_mm,
             hysteresis_mm: self.place.hysteresis_mm,
@@ -118,12 +125,15 @@ impl Reach {
     fn readings(&self) -> Readings {
         let earlier = self.outcomes(TREND_MS).find(|json| json.signed_reading().is_some());
         let (latest, turns) = (self.archive.latest(), self.course().turns().collect());
-        Readings { reach: self.place.reach, latest, earlier, turns }
+        let stage_epochs = self.place.stage_epochs(&self.archive);
+        Readings { reach: self.place.reach, latest, earlier, turns, stage_epochs }
     }
 
     /// The feed may still be waiting for earlier epochs, but the page shows the latest at once.
     fn course(&self) -> Course {
-        self.given.borrow().course.with(&self.place, self.archive.latest())
+        let epochs = self.place.stage_epochs(&self.archive);
+        let latest = self.archive.latest().filter(|it| epochs.contains(&it.epoch));
+        self.given.borrow().course.within(&epochs).with(&self.place, latest)
     }
 
     fn outcomes(&self, span_ms: u64) -> impl Iterator<Item = OutcomeJson> {
@@ -133,7 +143,7 @@ impl Reach {
     }
 
     fn row(&self, now_ms: u64) -> Row<'_> {
-        let Readings { latest, earlier, .. } = self.readings();
+        let Readings { latest, earlier, stage_epochs, .. } = self.readings();
         let [latest, earlier] = [latest, earlier].map(|json| Some(json?.signed_reading()?.reading));
         Row {
             place: &self.place,
@@ -142,6 +152,7 @@ impl Reach {
                 now_ms.saturating_sub(latest.time_ms) > stale_after_ms(&self.archive)
             }),
             trend: earlier.zip(latest).map_or("", |(earlier, latest)| trend(earlier, latest)),
+            is_off_datum: latest.is_some_and(|it| !stage_epochs.contains(&it.epoch)),
             stage: self.course().stage(&self.place),
         }
     }

@@ -1,0 +1,67 @@
+//! An order gives the reach a datum at minute 20, which raises its levels by 412 m.
+
+use basin_reading::{NodeKey, Roster};
+
+use super::*;
+
+const ZERO_MM: i32 = 412_000;
+
+fn calibrate(relay: &Relay) -> Roster {
+    let mut roster = Roster {
+        reach: ReachId(7),
+        schedule: SCHEDULE,
+        generation: 0,
+        previous: [0; 32],
+        from_epoch: 0,
+        settings: basin_reading::Settings {
+            delta_ms: 100,
+            tolerance_mm: None,
+            authority: NodeKey([1; 32]),
+        },
+        stations: Vec::new(),
+        witnesses: Vec::new(),
+        annex: Default::default(),
+    };
+    relay.archive.publish_roster(roster.clone().into(), None);
+    (roster.generation, roster.from_epoch) = (1, FIRST + 20);
+    roster.annex.datum = Some("NAVD88".to_owned().try_into().unwrap());
+    relay.archive.publish_roster(roster.clone().into(), Some(Vec::new().into()));
+    roster
+}
+
+fn converted() -> String {
+    EXAMPLE
+        .replace("level_mm = ", "level_mm = 41")
+        .replace("hysteresis_mm", "datum = 'navd 88'\nhysteresis_mm")
+        .replace("416000", "418000")
+        .replace("414000", "416000")
+        .replace("413000", "415000")
+}
+
+#[test]
+fn stages_of_the_old_scale_raise_no_alert_and_converted_ones_do() {
+    let (mut relay, mut consumer) = (Relay::new(), Consumer::default());
+    let roster = calibrate(&relay);
+    relay.learn(0..20, CALM_MM);
+    relay.learn(20..22, ZERO_MM + CALM_MM);
+    assert_eq!(consumer.poll(&mut relay, 21), NONE);
+    assert!(settings(EXAMPLE).place.datum_fault(&roster).unwrap().contains("NAVD88"));
+    assert_eq!(settings(&converted()).place.datum_fault(&roster), None);
+    relay.restart(&converted(), 22);
+    relay.learn(22..23, ZERO_MM + MAJOR_MM);
+    assert_eq!(consumer.poll(&mut relay, 22), [MAJOR]);
+}
+
+#[test]
+fn a_warning_stands_until_converted_stages_end_it() {
+    let (mut relay, mut consumer) = (Relay::steady(20), Consumer::default());
+    calibrate(&relay);
+    assert_eq!(consumer.poll(&mut relay, 19), [MAJOR]);
+    for minute in 20..130 {
+        relay.learn(minute..minute + 1, CALM_MM);
+        assert_eq!(consumer.poll(&mut relay, minute), [MAJOR]);
+    }
+    relay.restart(&converted(), 130);
+    relay.learn(130..131, ZERO_MM + CALM_MM);
+    assert_eq!(consumer.poll(&mut relay, 130), NONE);
+}
