@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
-use basin_node::{ModbusGauge, SensorConfig, SlowGauge, StationConfig};
+use anyhow::Result;
+use basin_node::{ModbusGauge, SensorConfig, SlowGauge, StationConfig, TraceFile};
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::system::{note, now_ms, say};
@@ -24,7 +24,10 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let config = StationConfig::load(&args.config)?;
     let mut gauge = match config.sensor {
-        SensorConfig::Trace { .. } => bail!("the sensor in {} is a trace", args.config.display()),
+        SensorConfig::Trace { path, trace_start_ms, max_age_s } => {
+            let mut file = TraceFile::open(&path, trace_start_ms, max_age_s)?;
+            return print(&args, &config.name, async || file.sample_mm(now_ms())).await;
+        }
         SensorConfig::Sdi12(it) => SlowGauge::Sdi12(it, None),
         SensorConfig::Command(it) => SlowGauge::Command(it),
         SensorConfig::Modbus(it) => {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use basin_cluster::{Layout, Plan, Role, add_kept_rosters};
+use basin_node::config::read_toml;
 use basin_node::keys::{load_pin, pin_path};
 use basin_node::{CharterFile, MemberEntry};
 use basin_protocol::log::check_head;
@@ -19,6 +20,7 @@ use basin_relay::client::{Client, rosters_path};
 use basin_relay::wire::{Encoded, PageJson, ProofJson, ReachJson, key_from_pem};
 use futures_util::future::join_all;
 
+use crate::joining::enrolment::Enrolment;
 use crate::system::{note, now_ms};
 
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -157,11 +159,17 @@ impl Reach {
         let charters = files.into_iter().filter_map(load);
         let charters = BTreeMap::from_iter(charters.map(|it| (it.charter().reach, it)));
         let client = Client::new(REQUEST_TIMEOUT);
+        // No roster names a relay, but a desk's enrolment does.
+        let enrolment = read_toml::<Enrolment>(&Enrolment::path_in(dir));
+        let relay =
+            |address: String| Server { name: address.clone(), address, role: Some(Role::Relay) };
+        let relays = Vec::from_iter(enrolment.into_iter().flat_map(|it| it.relays).map(relay));
         let of_charter = async |(id, known)| {
             let pin = pin_path(&dir.join("identity.key"), id);
             let rosters = follow_rosters(&client, known, &[]).await;
             let trust = Trust::Pins(vec![pin]);
-            let (schedule, servers) = (rosters.schedule(), members_now(&rosters));
+            let (schedule, servers) =
+                (rosters.schedule(), [members_now(&rosters), relays.clone()].concat());
             Self { id, schedule, servers, rosters: Some(rosters), trust }
         };
         let reaches = join_all(charters.into_iter().map(of_charter)).await;

@@ -18,6 +18,7 @@ use super::routing::route;
 use super::sheet::{self, Identities};
 use super::standing::Standing;
 use super::{newcomers, words};
+use crate::joining::missing::warn_of_missing_reaches;
 use crate::system::{note, say};
 
 const HOUR_MS: u64 = 60 * 60 * 1000;
@@ -109,6 +110,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let requests = sheet::read(&args.list, identities)?;
     ensure!(!requests.is_empty(), "{} lists no change", args.list.display());
+    warn_of_missing_reaches(&args.dir).await;
 
     // Every reach is brought up to date first, since a name may be of a roster that is not here yet.
     let patience = Duration::from_secs(args.timeout_s.into());

@@ -67,6 +67,10 @@ impl Saved {
     }
 
     fn restore(&self, dir: &Path, registers: &[Register]) -> Result<()> {
+        ensure!(
+            !dir.is_file(),
+            "that is a file. This backup is the authority's, and needs a new directory"
+        );
         fs::create_dir_all(dir)?;
         ensure!(fs::read_dir(dir)?.next().is_none(), "it is not empty, and may hold newer files");
         let key_path = dir.join("authority.key");

@@ -62,12 +62,18 @@ pub async fn run(args: Args) -> Result<()> {
         (station, stages.and_then(|it| Fit::new(it, &reference, table_of(&register, station))))
     }));
     let followers = seated.iter().filter(|it| accepted(&fits[it]).is_some()).count();
+    let compared = seated.iter().filter(|it| fits[it].is_ok()).count();
     fits.retain(|station, _| only.is_empty() || only.contains(station));
     let header =
         ["STATION", "SAMPLES", "FROM_MM", "TO_MM", "LAG_S", "STEADY_MM", "WORST_MM", "TABLE"];
     say(show::table(header, fits.iter().map(|(station, fit)| row(station, fit)).collect()))?;
 
     let needed = roster.quorum().max_faulty() + 1;
+    ensure!(
+        !is_a_stations || compared >= needed,
+        "the records are enough to fit only {compared} stations, and it takes {needed} to be sure of \
+         an honest one: give a longer record"
+    );
     ensure!(
         !is_a_stations || followers >= needed,
         "only {followers} stations follow the reference, and it takes {needed} to be sure of an \

@@ -229,7 +229,13 @@ impl ReachView {
         }
         let jury = Jury { roster, jurors, now_ms };
 
-        let stations = Vec::from_iter(roster.stations.iter().map(|it| jury.station(it)));
+        let stations = Vec::from_iter(roster.stations.iter().map(|it| {
+            let mut view = jury.station(it);
+            if let Some(leaver) = last_holder(rosters, it) {
+                view.why = format!("the seat of {leaver} is vacant, until a swap fills it").into();
+            }
+            view
+        }));
         let witnesses = roster.witnesses.iter().map(|it| jury.witness(it, answers.get(&it.key)));
         let witnesses = Vec::from_iter(witnesses);
         let ok = stations.iter().filter(|it| it.state == State::Ok).count();
@@ -280,4 +286,11 @@ impl ReachView {
     pub(super) fn rank(&self) -> impl Ord + use<> {
         (self.signing, self.is_safe(), self.margin, self.witnesses_up, self.notes.is_empty())
     }
+}
+
+/// Who left this seat, if it is vacant. A swap that fills it must name them.
+fn last_holder<'a>(rosters: &'a Rosters, seat: &Member) -> Option<&'a str> {
+    let vacancy = seat.is_vacant().then_some(seat.key)?;
+    let mut stations = rosters.since(0).iter().rev().flat_map(|it| &it.stations);
+    Some(&stations.find(|it| !it.is_vacant() && it.key.vacated() == vacancy)?.name)
 }

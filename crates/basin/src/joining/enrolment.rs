@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::authority::courier::{Courier, in_each};
 use crate::authority::register::Register;
+use crate::joining::missing::warn_of_missing_reaches;
 use crate::system::{note, say};
 
 const HEADING: &str = "# Written by `basin enrol`. Give it to a new site, for `basin join`.\n";
@@ -149,6 +150,7 @@ pub async fn run(args: Args) -> Result<()> {
     let text = HEADING.to_owned() + &toml::to_string(&enrolment)?;
     files::replace(&path, text.as_bytes(), PRIVATE_MODE)
         .with_context(|| format!("cannot write {}", path.display()))?;
+    warn_of_missing_reaches(&args.dir).await;
     say(format_args!("Wrote {}. Give it to each new site, for `basin join`.", path.display()))
 }
 

@@ -11,6 +11,7 @@ pub mod charter;
 mod configuration;
 pub mod desk;
 pub mod enrolment;
+pub mod missing;
 pub mod sandbox;
 mod service;
 pub mod site;

@@ -146,6 +146,9 @@ fn commission_the_first_reach(sites @ Sites { rig, .. }: &Sites) {
     assert_eq!(sites.get("relay1", "/v1/reaches/r01/latest")["level_mm"], 1234);
     rig.ok("enrol desk");
     assert_eq!(rig.read("desk/r01.pem"), rig.read("w1/identity.r01.pem"));
+    eventually("reports by the enrolment's relay", || {
+        rig.basin("reports desk").output().unwrap().status.success().then_some(())
+    });
     sites.await_waiting(&[]);
     sites.await_log("r01-s99", "does not name this station");
 }
@@ -186,6 +189,14 @@ fn add_a_reach_beside_a_bad_charter(sites @ Sites { rig, .. }: &Sites) {
     for reach in ["r02", "r01"] {
         sites.next_reading("relay1", reach);
     }
+
+    // This copy of the desk is from before r02.
+    rig.write("setting.csv", "action,reach,name,value\nset,,tolerance_mm,600\n");
+    let warnings = |it| String::from_utf8(rig.basin(it).output().unwrap().stderr).unwrap();
+    for command in ["enrol misled", "fleet misled", "plan misled setting.csv -o partial"] {
+        assert!(warnings(command).contains("witnesses serve r02"), "{command}");
+    }
+    assert!(!warnings("fleet desk").contains("witnesses serve"));
 
     // A stream that was open throughout has lost nothing of the old reach, and has gained the new.
     let lines = BufReader::new(stream).lines().map(Result::unwrap);

@@ -55,3 +55,13 @@ fn a_desk_or_a_site_without_a_charter_is_not_told_to_make_a_basin() {
         rig.refuses(&format!("{command} site"), &["one site's directory", "no charter yet"]);
     }
 }
+
+#[test]
+fn a_trials_gauge_can_be_read_like_a_real_one() {
+    let rig = desk();
+    rig.write("trace.csv", "seconds,level_mm\n0,1234\n");
+    rig.write("sensor.toml", "kind = 'trace'\npath = 'trace.csv'\ntrace_start_ms = 0\n");
+    rig.ok("join desk/basin.enrolment station r01-s01 --sensor sensor.toml --dir site --no-start");
+    let gauge = format!("{} gauge site/config.toml --every-ms 10", env!("CARGO_BIN_EXE_basin"));
+    assert_eq!(rig.shell(&format!("{gauge} | head -n 1")).stdout, b"1234 mm\n");
+}

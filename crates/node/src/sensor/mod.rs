@@ -16,6 +16,7 @@ use crate::mail::Post;
 pub use modbus::ModbusGauge;
 use polled::Polled;
 pub use polled::SlowGauge;
+pub use replay::TraceFile;
 pub use trace::Trace;
 
 const UNREACHABLE: &str = "cannot reach the gauge";

@@ -50,7 +50,8 @@ fn version(path: &Path) -> Version {
     fs::metadata(path).and_then(|it| Ok((it.len(), it.modified()?))).ok()
 }
 
-struct TraceFile {
+/// A trace whose file may change.
+pub struct TraceFile {
     path: PathBuf,
     start_ms: u64,
     max_age_s: Option<u32>,
@@ -63,9 +64,17 @@ struct TraceFile {
 }
 
 impl TraceFile {
-    fn open(path: &Path, start_ms: u64, max_age_s: Option<u32>) -> Result<Self> {
+    pub fn open(path: &Path, start_ms: u64, max_age_s: Option<u32>) -> Result<Self> {
         let (version, trace, path) = (version(path), Ok(Trace::load(path)?), path.to_owned());
         Ok(Self { path, start_ms, max_age_s, version, is_cut_short: false, trace, complaint: None })
+    }
+
+    /// What a station would report at this time. It blocks while it reads a file that has changed.
+    pub fn sample_mm(&mut self, time_ms: u64) -> Result<i32> {
+        if !self.is_as_read() {
+            self.read_again();
+        }
+        self.level_mm(time_ms)
     }
 
     /// A file that has gone has no news, and the trace that was read still holds.
