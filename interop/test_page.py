@@ -189,6 +189,18 @@ def test_the_river_is_drawn_over_its_banks_at_the_flood_and_the_warning_leads_th
     expect(page.locator("article").first).to_contain_text("Keep off low crossings.")
 
 
+def test_a_reading_on_another_datum_than_the_stages_is_at_no_stage(browser, basin):
+    def with_no_epoch_on_the_datum(route):
+        answer = route.fetch()
+        route.fulfill(response=answer, body=answer.text().replace(str(2**64 - 1), "0"))
+
+    with browser.new_page() as page:
+        page.route("**/reaches/r01", with_no_epoch_on_the_datum)
+        page.goto(basin.url("/reaches/r01"))
+        expect(page.locator(".card .stage")).to_have_text("Flood stage unknown")
+        expect(page.locator("#warning-r01")).to_be_hidden()
+
+
 def test_a_mistyped_address_gives_the_reach_or_leads_back(browser, basin):
     with browser.new_page() as page:
         page.goto(basin.url("/reaches/R01/"))

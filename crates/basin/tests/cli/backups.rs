@@ -31,6 +31,7 @@ fn a_restored_authority_signs_the_next_list_and_its_backup_hides_the_key() {
     refuses("barley", "backup restore saved vault", "the passphrase is wrong");
     assert!(!rig.path("vault").exists());
     refuses("sesame", "backup restore saved b", "not empty");
+    refuses("sesame", "backup restore saved b/nodes/w1/config.toml", "needs a new directory");
     succeeded(with("sesame", "backup restore saved vault"));
     succeeded(with(
         "sesame",

@@ -160,6 +160,7 @@ fn o8_a_stolen_station_leaves_at_once_and_the_waiting_swap_is_still_carried_out(
         json!(["r01-s01", "r01-s02", "r01-s04", "r01-s05", "r01-s06"])
     );
     assert!(rig.said("status desk").contains("the seat of r01-s03 is vacant"));
+    assert!(rig.said("fleet desk --json").contains(r#""why": "the seat of r01-s03 is vacant"#));
 
     let _newcomers = [Stopped::spawn(rig.basin(&late)), start(&rig, "r01-s08")];
     assert!(sender.wait().unwrap().success());
