@@ -232,7 +232,7 @@ impl ReachView {
         let stations = Vec::from_iter(roster.stations.iter().map(|it| {
             let mut view = jury.station(it);
             if let Some(leaver) = last_holder(rosters, it) {
-                view.why = format!("the seat of {leaver} is vacant, until a swap fills it").into();
+                view.why = format!("the seat of {leaver} is vacant, until a swap fills it");
             }
             view
         }));
