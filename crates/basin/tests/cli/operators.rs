@@ -60,8 +60,9 @@ fn the_debian_package_holds_a_program_its_manual_and_sound_hardened_units() {
     run(
         "mkdir stubs && printf '#!/bin/sh\\necho \"$@\"\\n' >stubs/adduser && chmod +x stubs/adduser",
     );
-    run("cp stubs/adduser stubs/install && cp stubs/adduser stubs/systemctl");
-    let added = run(&format!("PATH=$PWD/stubs:$PATH sh '{ROOT}/deploy/debian/postinst' configure"));
+    run("for stub in install ln sync systemctl; do cp stubs/adduser stubs/$stub; done");
+    run("dpkg-deb --info basin_*.deb postinst | sed \"s|/usr/|$PWD/root/usr/|g\" >postinst");
+    let added = run("PATH=$PWD/stubs:$PATH sh postinst configure");
     for unit in run("ls root/lib/systemd/system | grep '@.service$'").lines() {
         assert!(added.contains(&unit.replace("@.service", "\n")), "{unit}: {added}");
     }
