@@ -185,3 +185,31 @@ def test_a_page_of_another_origin_resumes_a_stream(basin, tmp_path):
         for server in basin.url(""), cache:
             url = f"{server}/v1/reaches/r01/stream"
             assert page.evaluate(RESUME, [url, basin.first]) == [basin.first + 1] * 2
+
+
+def test_history_and_reports_come_whole_through_the_shipped_cache(client, basin, tmp_path):
+    relay = basin.cluster.processes["relay1"].http
+    direct = client.Reach("r01", basin.key, relay)
+    last = direct.latest()
+    span = last.time - timedelta(hours=1), last.time
+    with nginx(tmp_path / "nginx", relay, relay) as cache:
+        assert client.Reach("r01", basin.key, cache).history(*span).equals(direct.history(*span))
+        evidence = get_json(f"{cache}/v1/reaches/r01/epochs/{last.epoch}/reports")
+    assert evidence["level_mm"] == last.level_mm and len(evidence["reports"]) >= 2
+
+
+def test_a_reach_is_found_by_position_once_the_authority_has_signed_one(basin, tmp_path):
+    (tmp_path / "list.csv").write_text(
+        "action,reach,name,value\nset,r01,position,30.0533 -99.1634\n"
+    )
+    authority = basin.directory / "authority.key"
+    for command in (
+        ["plan", basin.directory, "list.csv", "-o", "plan"],
+        ["order", "sign", "plan", "-o", "orders", "--authority", authority, "--yes"],
+        ["order", "send", "orders", "--dir", basin.directory],
+    ):
+        subprocess.run([BASIN, *command], cwd=tmp_path, check=True)
+    url = basin.url("/v1/edr/collections/levels/position?coords=POINT(-99%2030)")
+    axes = wait_for("its position", lambda: get_json(url))["domain"]["axes"]
+    assert axes["x"]["values"] + axes["y"]["values"] == pytest.approx([-99.1634, 30.0533])
+    assert axes["t"]["values"]

@@ -223,7 +223,8 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [arm-packages](arm-packages.md) | ARM packages, and the units under systemd | Stands |
 | [changing-the-wire-format](changing-the-wire-format.md) | Changing the wire format without an outage | Stands |
 | [limiting-history](limiting-history.md) | Limiting history | Stands |
-| [runbooks-from-the-package](runbooks-from-the-package.md) | The runbooks, followed by somebody who did not write them | Open: finds 7 to 10 |
+| [runbooks-from-the-package](runbooks-from-the-package.md) | The runbooks, followed by somebody who did not write them | Stands |
+| [operators-slips](operators-slips.md) | What that trial changed in the product | Stands |
 | [calibration-tables](calibration-tables.md) | Calibration tables | Stands |
 | [evidence](evidence.md) | Reports travel ahead of their reading | Stands |
 | [the-python-client](the-python-client.md) | The Python client | Stands |
