@@ -61,7 +61,10 @@ impl Answers {
             if let Some(confirmed) = self.count(&roster, newest_generation) {
                 let epoch = roster.schedule.epoch_at(confirmed.time_ms).max(earliest);
                 if archive.roster_at(epoch)?.generation == roster.generation {
-                    return Some(confirmed);
+                    // Before a reach's first epoch, a further answer could open no earlier one.
+                    let is_all_open = Some(confirmed.first_open) <= archive.earliest_epoch();
+                    let is_complete = confirmed.is_complete || is_all_open;
+                    return Some(Confirmed { is_complete, ..confirmed });
                 }
             }
             if roster.from_epoch <= roster.schedule.epoch_at(slowest_ms).max(earliest) {
