@@ -212,6 +212,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [witnesses-choose](witnesses-choose.md) | The witnesses choose the level | Stands |
 | [shares-as-votes](shares-as-votes.md) | A station's share is its vote | Stands |
 | [on-time-among-liars](on-time-among-liars.md) | The race of the two agreements, and blame | Stands |
+| [runs-after-the-agreement](runs-after-the-agreement.md) | The last checks, and a fault that CI found | Stands |
 | [agreement-tests](agreement-tests.md) | Tests and judges that changed with the agreement | Stands |
 
 ## Running a fleet on real rivers
