@@ -97,15 +97,20 @@ def test_a_witness_that_lies_about_the_present_changes_no_answer(tmp_path):
     with small_basin(tmp_path, stations=5, witnesses=4) as basin:
         basin.command("up", "--detach", f"--liars={liars}")
         basin.reread_cluster()
+        wait_for("the first reading", basin.latest)
         until_all_give_the_roster(basin)
         basin.command("swap", "--out=r01-s05", "--in=r01-s06")
         until_all_give_the_roster(basin)
         end = basin.latest()["epoch"] + 12
-        while (signed := basin.latest()["epoch"]) < end:
+        lies = {"clock_ms", "unvoted_from", "generation"}
+        give_up = time.monotonic() + 180
+        # A round ends at its third answer, so it may take many rounds to meet each lie.
+        while (signed := basin.latest()["epoch"]) < end or not lies <= lied_about:
+            assert time.monotonic() < give_up, f"epoch {signed} of {end}, with lies {lied_about}"
             assert 404 not in statuses(basin, f"epochs/{signed}")
             assert statuses(basin, f"epochs/{signed + 100}") == [404] * 3
             for server in SERVERS:
                 assert "r01-s06" in get_json(basin.url(f"{ROOT}/roster", server))["stations"]
             for it in get_json(basin.url(f"{ROOT}/present?nonce={os.urandom(32).hex()}", "w4")):
                 lied_about |= {name for name, value in it.items() if value == 2**64 - 1}
-    assert lied_about == {"clock_ms", "unvoted_from", "generation"}
+    assert lied_about == lies
