@@ -4,8 +4,9 @@ Each fixture is what a release left of four stations, four witnesses and a relay
 after one swap and one page: `format-3` is commit 6cf2866's, and `wire-5` and `wire-6` are those of
 the releases that spoke these versions. `format-5` is commit eeadbe5's, killed in mid-epoch during a
 flood: every witness holds a lock, two the permit, and a warning stands. `format-6` is commit
-2a0b0f1's and `format-7` is 689981e's, killed likewise. `history` in a fixture is that build's
-export, and `feed` its alerts. Its keys guard nothing.
+2a0b0f1's and `format-7` is 689981e's, killed likewise. So is `format-8`, commit 5c9e514's, whose
+reach has tables and a datum. `history` in a fixture is that build's export, and `feed` its alerts.
+Its keys guard nothing.
 """
 
 import itertools
@@ -36,11 +37,16 @@ FIXTURES = Path(__file__).with_name("fixtures")
 # So long that the next page is due at once.
 OUTAGE_S = 80
 # The epoch that each left permitted, but unsigned.
-PERMITTED = {"format-5": 1799396123, "format-6": 1799409530, "format-7": 1799420973}
+PERMITTED = {
+    "format-5": 1799396123,
+    "format-6": 1799409530,
+    "format-7": 1799420973,
+    "format-8": 1799474980,
+}
 LOGS = "data/r01/state/state-*.log"
 
 
-@pytest.fixture(params=["format-3", "wire-5", "wire-6", "format-5", "format-6", "format-7"])
+@pytest.fixture(params=["format-3", "wire-5", "wire-6", *PERMITTED])
 def basin(tmp_path, request):
     with tarfile.open(FIXTURES / f"{request.param}.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")

@@ -9,7 +9,7 @@ use basin_protocol::roster::Rosters;
 use basin_protocol::statement::Digest;
 use basin_reading::ReachId;
 
-use crate::{files, keys, process};
+use crate::{data_format, files, keys, process};
 
 /// The fields are those of the node's configuration.
 #[derive(Clone, Copy)]
@@ -32,12 +32,16 @@ impl Home<'_> {
     /// Makes and marks the data directory, and keeps other processes out until the result is dropped.
     pub fn lock(&self) -> Result<File> {
         let lock = process::lock_data_dir(self.data_dir)?;
-        process::mark_format(self.data_dir).map(|()| lock)
+        data_format::mark_format(self.data_dir).map(|()| lock)
     }
 
     /// Whether this build could use the data directory. It writes nothing.
     pub fn check_format(&self) -> Result<()> {
-        if self.data_dir.exists() { process::check_format(self.data_dir).map(drop) } else { Ok(()) }
+        if self.data_dir.exists() {
+            data_format::check_format(self.data_dir).map(drop)
+        } else {
+            Ok(())
+        }
     }
 
     /// Refuses a pinned key or data of another charter or member. It writes nothing.
@@ -74,7 +78,7 @@ impl Home<'_> {
     ) -> Result<()> {
         let (reach, scope) = (rosters.charter().reach, rosters.charter().scope);
         let dir = self.reach_dir(reach);
-        claim(&dir, process::OWNER, Digest::of("owner", &(scope, self.name)))
+        claim(&dir, data_format::OWNER, Digest::of("owner", &(scope, self.name)))
             .and_then(|()| claim(&self.archive_dir(reach), "charter", scope))
             .with_context(|| format!("cannot use {}", dir.display()))
     }
