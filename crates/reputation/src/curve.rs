@@ -18,6 +18,8 @@ pub const MEMORY_EPOCHS: usize = 540;
 const BLOCK: usize = 60;
 /// and is taken once in so many.
 const STRIDE: usize = 12;
+/// A minute. In a longer hole a crest may have come and gone.
+const LONGEST_HOLE_EPOCHS: usize = 12;
 /// So many reports of the memory may be wrong by over [`WILD_MM`].
 const WILD_REPORTS: usize = 72;
 const WILD_MM: i64 = 300;
@@ -51,7 +53,7 @@ impl Allowance {
 pub struct Curve {
     /// Ages and levels, the newest first.
     reports: Vec<(usize, i32)>,
-    /// `ranges[k][age]` spans 2^k epochs. A hole lies between the reports at its ends.
+    /// `ranges[k][age]` spans 2^k epochs. A short hole lies between the reports at its ends.
     ranges: Vec<Vec<Bounds>>,
     /// Where most of the newest block lies.
     lately: Bounds,
@@ -68,7 +70,7 @@ impl Curve {
         let lately = trimmed(&reports[..BLOCK.min(reports.len())], 8)?;
         let span = trimmed(&reports, 20)?;
         let mut levels = vec![Bounds::ALL; levels_mm.len()];
-        for pair in reports.windows(2) {
+        for pair in reports.windows(2).filter(|it| it[1].0 - it[0].0 <= LONGEST_HOLE_EPOCHS + 1) {
             levels[pair[0].0..pair[1].0].fill(Bounds::of(pair[0].1).or(Bounds::of(pair[1].1)));
         }
         reports.iter().for_each(|&(age, it)| levels[age] = Bounds::of(it));

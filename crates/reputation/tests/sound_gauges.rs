@@ -135,3 +135,20 @@ fn what_a_gauge_reported_before_it_was_calibrated_does_not_count_against_it() {
     }
     assert_eq!(logbook.review(end, &stations, None).unwrap().scores()[0].verdict(), "sound");
 }
+
+#[test]
+fn outages_over_a_crest_and_a_trough_count_against_nobody() {
+    let stations: Vec<_> = (0..30).map(|seat| NodeKey([seat; 32])).collect();
+    let mut logbook = Logbook::default();
+    for (epoch, at) in (0..8 * Page::EPOCHS).zip(0_i32..) {
+        let river_mm = 3500 - 16 * i32::abs((at + 110) % 120 - 60);
+        let is_out = |seat: usize| [70, 130].get(seat / 8).is_some_and(|it| at.abs_diff(*it) < 24);
+        let reports = (0..30).map(|seat| (!is_out(seat)).then_some(river_mm));
+        logbook.note(epoch, river_mm, stations.iter().copied().zip(reports));
+        if (epoch + 1) % Page::EPOCHS == 0
+            && let Some(review) = logbook.review(epoch + 1, &stations, None)
+        {
+            assert!(review.scores().iter().all(|it| it.off_mm == 0), "at {epoch}");
+        }
+    }
+}
