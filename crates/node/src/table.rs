@@ -1,7 +1,9 @@
 //! CSV files, as people and spreadsheets save them.
+//!
+//! Below the header, each row that holds anything is either given to the caller or an error.
 
 use anyhow::{Context, Result};
-use csv::ReaderBuilder;
+use csv::{ReaderBuilder, StringRecord};
 
 const SEPARATORS: &[u8] = b",;\t|";
 
@@ -15,15 +17,22 @@ pub struct Table {
 pub struct Row {
     /// In the file, counted from 1.
     pub line: usize,
-    /// Trimmed. There may be more or fewer than there are columns.
+    /// Trimmed. There may be fewer than there are columns. Any more are empty.
     pub cells: Vec<String>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("line {line}: {cause}")]
+pub struct BadRow {
+    pub line: usize,
+    pub cause: &'static str,
 }
 
 impl Table {
     pub fn parse(bytes: &[u8], is_header: impl Fn(&[String]) -> bool) -> Result<Self> {
         let text = text(bytes);
         let (columns, rows) = read(&text, is_header)?;
-        Ok(Self { columns, rows: rows.collect() })
+        Ok(Self { columns, rows: rows.collect::<Result<_, _>>()? })
     }
 }
 
@@ -38,16 +47,25 @@ pub fn text(bytes: &[u8]) -> String {
 pub fn read(
     text: &str,
     is_header: impl Fn(&[String]) -> bool,
-) -> Result<(Vec<String>, impl Iterator<Item = Row>)> {
+) -> Result<(Vec<String>, impl Iterator<Item = Result<Row, BadRow>>)> {
     let with = |&separator: &u8| {
         let mut rows = rows(text, separator);
         let names = |row: &Row| Vec::from_iter(row.cells.iter().map(|it| keyword(it)));
-        let columns = rows.by_ref().map(|row| names(&row)).find(|it| is_header(it))?;
-        // Files that were joined repeat their header.
+        // Some loggers name their first column `#`. A remark may name the columns too.
+        let is_remark = |row: &Row| row.cells[0].starts_with('#') && row.cells[0] != "#";
+        let above = rows.by_ref().map_while(Result::ok).filter(|row| !is_remark(row));
+        let columns = above.map(|row| names(&row)).find(|it| is_header(it))?;
         let header = columns.clone();
-        let is_repeat =
-            move |row: &Row| keyword(&row.cells[0]) == header[0] && names(row) == header;
-        Some((columns, rows.filter(move |row| !is_repeat(row))))
+        let content = move |row: Result<Row, BadRow>| {
+            let row = row?;
+            if row.cells.iter().skip(header.len()).any(|it| !it.is_empty()) {
+                return Err(BadRow { line: row.line, cause: "it has more fields than the header" });
+            }
+            // Files that were joined repeat their header.
+            let is_repeat = keyword(&row.cells[0]) == header[0] && names(&row) == header;
+            Ok((!is_repeat).then_some(row))
+        };
+        Some((columns, rows.filter_map(move |row| content(row).transpose())))
     };
     SEPARATORS.iter().find_map(with).context("it has no header")
 }
@@ -57,19 +75,50 @@ pub fn keyword(text: &str) -> String {
     text.to_lowercase().replace([' ', '-'], "_")
 }
 
-fn rows(text: &str, separator: u8) -> impl Iterator<Item = Row> {
+fn rows(text: &str, separator: u8) -> impl Iterator<Item = Result<Row, BadRow>> {
     let mut reader = ReaderBuilder::new();
     reader.delimiter(separator).has_headers(false).flexible(true);
-    // A flexible reader of a string has no errors.
-    reader.from_reader(text.as_bytes()).into_records().flatten().filter_map(|record| {
-        // A record's position is before the empty lines that precede it.
-        let start = record.position()?;
-        let empty = text.as_bytes()[start.byte() as usize..].iter().take_while(|it| **it == b'\n');
-        let line = start.line() as usize + empty.count();
-        let cells = Vec::from_iter(record.iter().map(|it| it.trim().to_owned()));
-        let is_content = cells.iter().any(|it| !it.is_empty()) && !cells[0].starts_with('#');
-        is_content.then_some(Row { line, cells })
+    let (mut reader, mut record) = (reader.from_reader(text.as_bytes()), StringRecord::new());
+    let mut next = move || {
+        loop {
+            let start = reader.position().clone();
+            // A flexible reader of a string has no errors.
+            if !reader.read_record(&mut record).unwrap_or(false) {
+                return Ok(None);
+            }
+            // A record begins before the empty lines that precede it.
+            let written = &text[start.byte() as usize..reader.position().byte() as usize];
+            let line =
+                start.line() as usize + written.bytes().take_while(|it| *it == b'\n').count();
+            if record.iter().any(|cell| swallows_rows(cell, written, separator)) {
+                return Err(BadRow {
+                    line,
+                    cause: "a cell begins with a quote that is not closed",
+                });
+            }
+            let cells = Vec::from_iter(record.iter().map(|it| it.trim().to_owned()));
+            if cells[1..].iter().any(|it| !it.is_empty()) || !is_empty_or_comment(&cells[0]) {
+                return Ok(Some(Row { line, cells }));
+            }
+        }
+    };
+    std::iter::from_fn(move || next().transpose())
+}
+
+/// The library lets a stray quote run on to the next one, or to the end of the file.
+fn swallows_rows(cell: &str, written: &str, separator: u8) -> bool {
+    cell.split_once('\n').is_some_and(|(first, rest)| {
+        let is_quoted = written.contains(&format!("\"{}\"", cell.replace('"', "\"\"")));
+        let opens_alone = first.bytes().next().is_none_or(|it| it == separator);
+        let lies_between_ditto_marks = opens_alone && rest.ends_with(char::from(separator));
+        !is_quoted || lies_between_ditto_marks
     })
+}
+
+/// A spreadsheet's errors, such as `#REF!`, `#NAME?` and `#N/A`, stand for values.
+fn is_empty_or_comment(cell: &str) -> bool {
+    let is_error = !cell.contains(' ') && (cell.ends_with(['!', '?']) || cell == "#N/A");
+    cell.is_empty() || cell.starts_with('#') && !is_error
 }
 
 #[cfg(test)]
@@ -94,5 +143,30 @@ mod tests {
             assert_eq!(read(text.as_bytes()), [(line, "a/1".into())], "{text:?}");
             assert_eq!(read(&wide), [(line, "a/1".into())], "{text:?}");
         }
+    }
+
+    #[test]
+    fn a_row_whose_first_cell_begins_with_a_hash_is_a_row() {
+        let rows =
+            read(b"# name, level_mm\n#,level_mm\n\"#47 stolen\",1\n# 48,2\n#REF!,\n# a note,\n");
+        assert_eq!(rows, [(3, "#47 stolen/1".into()), (4, "# 48/2".into()), (5, "#REF!/".into())]);
+    }
+
+    #[test]
+    fn no_row_hides_behind_a_quote_and_no_cell_beyond_the_header() {
+        for (rows, clue) in [
+            ("1,\"steep\n2,b\n", "line 2: a cell begins with a quote"),
+            ("1,\"steep\n2,\"cleaned\n3,c", "line 2: a cell begins with a quote"),
+            ("1,a\n2,\"\n3,\"\n", "line 3: a cell begins with a quote"),
+            ("10,600,a", "line 2: it has more fields"),
+        ] {
+            let table =
+                Table::parse(format!("level_mm,note\n{rows}").as_bytes(), |it| it.len() == 2);
+            assert!(table.err().is_some_and(|it| it.to_string().starts_with(clue)), "{rows}");
+        }
+        assert_eq!(
+            read(b"note,level_mm\n\"6\"\" up,\nleft\",1\n"),
+            [(2, "6\" up,\nleft/1".into())]
+        );
     }
 }

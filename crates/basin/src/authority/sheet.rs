@@ -8,7 +8,8 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use basin_cluster::Address;
 use basin_node::config::text::parse_proved_key;
-use basin_node::table::{Row, Table, keyword};
+use basin_node::measurement::parse_whole_mm;
+use basin_node::table::{BadRow, Row, Table, keyword};
 use basin_node::{MemberEntry, Versions};
 use basin_protocol::roster::{self, Calibration, Change};
 use basin_reading::{Member, Position};
@@ -49,7 +50,13 @@ fn read_table(path: &Path, is_header: fn(&[String]) -> bool, header: &str) -> Re
     let read = File::open(path).and_then(|it| it.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes));
     let size = read.with_context(|| format!("cannot read {name}"))?;
     ensure!(size as u64 <= MAX_FILE_BYTES, "{name} is over {} MiB", MAX_FILE_BYTES >> 20);
-    Table::parse(&bytes, is_header).with_context(|| format!("{name} must begin like `{header}`"))
+    Table::parse(&bytes, is_header).map_err(|error| {
+        if error.is::<BadRow>() {
+            error.context(format!("cannot use {name}"))
+        } else {
+            error.context(format!("{name} must begin like `{header}`"))
+        }
+    })
 }
 
 pub fn read_entry(path: &Path) -> Result<Member> {
@@ -243,9 +250,7 @@ fn read_calibration(path: &Path) -> Result<roster::Table> {
         let [raw_mm, level_mm] = HEADER.map(|column| {
             let mut cells = table.columns.iter().zip(&row.cells);
             let cell = cells.find(|(it, _)| *it == column).map_or("", |(_, cell)| cell);
-            cell.parse::<i32>().with_context(|| {
-                format!("line {} of {}: {cell:?} is not in whole mm", row.line, path.display())
-            })
+            parse_whole_mm(cell).with_context(|| format!("line {} of {}", row.line, path.display()))
         });
         Ok((raw_mm?, level_mm?))
     };

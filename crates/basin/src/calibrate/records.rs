@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use basin_node::measurement::{parse_level_mm, parse_time_ms};
 use basin_node::table::{self, Row};
 
@@ -36,9 +36,8 @@ fn read_file(
     let (names, rows) = table::read(&text, |it| Columns::find(it).is_some()).context(HEADER)?;
     let columns = Columns::find(&names).context(HEADER)?;
     let stem = path.file_stem().unwrap_or_default().to_string_lossy();
-    for Row { line, cells } in rows {
-        let has_extra = cells.iter().skip(names.len()).any(|it| !it.is_empty());
-        ensure!(!has_extra, "line {line}: it has more fields than the header");
+    for row in rows {
+        let Row { line, cells } = row?;
         let station = columns.station.map_or(&*stem, |it| cell(&cells, it)).to_lowercase();
         let sample = columns.sample(&cells, &station, register);
         if let Some(sample) = sample.with_context(|| format!("line {line}"))? {

@@ -203,7 +203,8 @@ fn read_list(path: &Path) -> Result<Vec<[String; 2]>> {
         let mut cells = columns.iter().zip(&row.cells);
         cells.find(|(it, _)| *it == column).map(|(_, cell)| cell.clone()).unwrap_or_default()
     };
-    Ok(rows.map(|row| HEADER.map(|column| cell(&row, column))).collect())
+    let pairs = rows.map(|row| row.map(|row| HEADER.map(|column| cell(&row, column))));
+    pairs.collect::<Result<_, _>>().with_context(|| format!("cannot use {}", path.display()))
 }
 
 fn digits(fingerprint: &str) -> String {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use basin_archive::dates::When;
+use basin_node::measurement::{last_place, whole_number};
 use basin_node::table::{self, keyword};
 use basin_reading::Signature;
 use basin_relay::in_order::InOrder;
@@ -75,7 +76,11 @@ fn parse_chunk(text: &str, lines_before: usize) -> Result<Vec<(usize, Result<Par
     let (columns, rows) = table::read(text, is_header).map_err(|_| anyhow!(NO_HEADER))?;
     let columns = Arc::<[String]>::from(columns);
     let parse = |cells| Row { columns: columns.clone(), cells }.parse();
-    Ok(rows.map(|row| (lines_before + row.line, parse(row.cells))).collect())
+    let numbered = |row: Result<table::Row, table::BadRow>| match row {
+        Ok(row) => (lines_before + row.line, parse(row.cells)),
+        Err(bad) => (lines_before + bad.line, Err(anyhow!(bad.cause))),
+    };
+    Ok(rows.map(numbered).collect())
 }
 
 enum Parsed {
@@ -196,19 +201,4 @@ impl Row {
         });
         Ok(())
     }
-}
-
-/// Takes 1562, 1562.0, 1562,00, 1,562 and 1.562E+03.
-fn whole_number(text: &str) -> Option<i64> {
-    let is_grouped =
-        text.split(',').skip(1).all(|it| it.split('.').next().is_some_and(|it| it.len() == 3));
-    let number: f64 = text.replace(',', if is_grouped { "" } else { "." }).parse().ok()?;
-    (number == (number as i64) as f64).then_some(number as i64)
-}
-
-/// What the last digit of a number in scientific notation is worth. Any other is exact.
-fn last_place(text: &str) -> f64 {
-    let Some((digits, exponent)) = text.split_once(['e', 'E']) else { return 0.0 };
-    let decimals = digits.split_once(['.', ',']).map_or(0, |(_, it)| it.len() as i32);
-    10_f64.powi(exponent.parse::<i32>().unwrap_or(0).saturating_sub(decimals))
 }

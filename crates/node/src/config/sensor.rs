@@ -15,10 +15,8 @@ pub enum SensorConfig {
     Trace {
         path: PathBuf,
         trace_start_ms: u64,
-        // Stops the last row of a dead logger from being reported for ever. Off, since a recorded
-        // trace holds each level until its next row. Set it when a logger appends to the file
-        // (journal/gauge-values.md).
-        /// A row that is older than this gives no report.
+        /// A row that is older than this gives no report. Without it, a recording holds each level
+        /// until its next row, and a file that is seen to grow expires by its own pace.
         #[serde(skip_serializing_if = "Option::is_none")]
         max_age_s: Option<u32>,
     },
@@ -150,7 +148,7 @@ pub struct CommandConfig {
 
 const DEFAULT_EVERY_MS: u32 = 2000;
 /// The scorecard assumes that every gauge measures once a minute.
-const DEFAULT_MAX_AGE_S: u32 = 60;
+pub(crate) const DEFAULT_MAX_AGE_S: u32 = 60;
 
 fn number<const N: u32>() -> u32 {
     N

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use rustix::process::{Pid, Signal, kill_process_group};
-use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
 
 use super::polled::Measurement;
@@ -14,6 +14,11 @@ use crate::measurement::parse_time_ms;
 
 const MAX_OUTPUT_BYTES: usize = 64 * 1024;
 const SEPARATORS: [char; 4] = [' ', '\t', ',', ';'];
+/// For how long a program's children may still print after it has ended.
+const LINGER: Duration = Duration::from_millis(200);
+/// Is told a process group, and kills it when its input ends. That is when the station does, even
+/// by SIGKILL.
+const WATCHER: &str = r#"read group && { read _; kill -s KILL -- "-$group"; }"#;
 
 pub(super) async fn measure(config: &CommandConfig) -> Result<Measurement> {
     let line = run(config).await.context("the command failed")?;
@@ -26,7 +31,14 @@ async fn run(config: &CommandConfig) -> Result<String> {
     let mut command = Command::new(program);
     command.args(arguments).current_dir(&config.dir).process_group(0);
     command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut watcher = Command::new("/bin/sh");
+    watcher.args(["-c", WATCHER]).process_group(0);
+    watcher.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+    let mut watcher = watcher.spawn().context("cannot start /bin/sh to watch it")?;
     let mut child = command.spawn().with_context(|| format!("cannot start {program}"))?;
+    if let Some((input, group)) = watcher.stdin.as_mut().zip(child.id()) {
+        input.write_all(format!("{group}\n").as_bytes()).await.ok();
+    }
     let timeout = Duration::from_millis(config.timeout_ms.into());
     let result = tokio::time::timeout(timeout, finish(&mut child)).await;
     // A child has an id until it is awaited. A script's own children end with it, or each turn
@@ -35,23 +47,44 @@ async fn run(config: &CommandConfig) -> Result<String> {
         kill_process_group(group, Signal::KILL).ok();
         child.kill().await?;
     }
+    watcher.start_kill()?;
+    watcher.wait().await?;
     result.unwrap_or_else(|_| Err(anyhow!("it took longer than `timeout_ms`")))
 }
 
+/// A child that the program leaves behind may keep its output open.
 async fn finish(child: &mut Child) -> Result<String> {
-    let (line, complaint) =
-        tokio::try_join!(last_line(child.stdout.take()), last_line(child.stderr.take()))?;
-    let status = child.wait().await?;
+    let (stdout, stderr) = (child.stdout.take(), child.stderr.take());
+    let (mut printed, mut complaint) = (Vec::new(), Vec::new());
+    let read = async { tokio::try_join!(read(stdout, &mut printed), read(stderr, &mut complaint)) };
+    let linger = async {
+        child.wait().await.ok();
+        tokio::time::sleep(LINGER).await;
+    };
+    tokio::select! {
+        biased;
+        read = read => read.map(drop)?,
+        () = linger => {}
+    }
+    let (status, complaint) = (child.wait().await?, last_line(&complaint));
     ensure!(status.success(), "{}", format!("{status}: {complaint}").trim_end_matches(": "));
-    Ok(line)
+    Ok(last_line(&printed))
 }
 
-/// The last that is not empty.
-async fn last_line(pipe: Option<impl AsyncRead + Unpin>) -> Result<String> {
-    let (pipe, mut bytes) = (pipe.context("it has no output")?, Vec::new());
-    pipe.take(MAX_OUTPUT_BYTES as u64 + 1).read_to_end(&mut bytes).await?;
-    ensure!(bytes.len() <= MAX_OUTPUT_BYTES, "it printed over {} KiB", MAX_OUTPUT_BYTES / 1024);
-    Ok(crate::table::text(&bytes).trim().lines().last().unwrap_or_default().trim().into())
+async fn read(pipe: Option<impl AsyncRead + Unpin>, bytes: &mut Vec<u8>) -> Result<()> {
+    let mut pipe = pipe.context("it has no output")?;
+    while pipe.read_buf(bytes).await? > 0 {
+        ensure!(bytes.len() <= MAX_OUTPUT_BYTES, "it printed over {} KiB", MAX_OUTPUT_BYTES / 1024);
+    }
+    Ok(())
+}
+
+/// The last that is not empty. A field that was cut from the end of a CR LF line keeps its CR, which
+/// then ends no line.
+fn last_line(bytes: &[u8]) -> String {
+    let rejoin = |text: String, separator| text.replace(&format!("\r{separator}"), " ");
+    let text = SEPARATORS.iter().fold(encoding_rs::UTF_8.decode(bytes).0.into(), rejoin);
+    text.trim().rsplit(['\r', '\n']).next().unwrap_or_default().trim().into()
 }
 
 fn parse(line: &str) -> Result<(f64, i64)> {
@@ -73,5 +106,26 @@ mod tests {
         for line in ["", "3.5", "3,5 60", "3.5 1970-01-01T00:01:00", "high 60", "3.5 nan"] {
             assert!(parse(line).is_err(), "{line}");
         }
+    }
+
+    fn script(text: &str, dir: &std::path::Path) -> CommandConfig {
+        let keys = "command = ['sh', '-c']\nscale_mm = 1.0\noffset_mm = 0\nvalid = [0.0, 9.0]";
+        let mut config: CommandConfig = toml::from_str(keys).unwrap();
+        config.command.push(text.into());
+        CommandConfig { dir: dir.into(), ..config }
+    }
+
+    #[test]
+    fn a_field_from_the_end_of_a_cr_lf_line_ends_no_line() {
+        for printed in ["3.5\r 60\n", "3.5\r,60\r\n", "1 50\r3.5 60\r"] {
+            assert_eq!(parse(&last_line(printed.as_bytes())).unwrap(), (3.5, 60_000));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_child_that_keeps_the_output_open_costs_no_level() {
+        let dir = tempfile::tempdir().unwrap();
+        let config = script("while [ -d \"$PWD\" ]; do sleep 1; done & echo 3 60", dir.path());
+        assert_eq!(run(&config).await.unwrap(), "3 60");
     }
 }

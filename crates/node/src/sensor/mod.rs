@@ -1,12 +1,14 @@
 //! Where a station's levels come from.
 
 mod command;
-mod echo;
 mod modbus;
 mod polled;
 mod replay;
+mod rtu_line;
 mod sdi12;
 mod trace;
+
+use std::path::Path;
 
 use anyhow::Result;
 use basin_reading::Epoch;
@@ -22,6 +24,9 @@ pub use trace::Trace;
 const UNREACHABLE: &str = "cannot reach the gauge";
 const NO_ANSWER: &str = "the gauge did not answer in time";
 const TOO_OLD: &str = "the measurement is older than `max_age_s`";
+/// How far a logger's clock may be ahead. Any more, and its last row would pass for fresh long
+/// after it had stopped.
+const MAX_AHEAD_MS: i64 = 5000;
 
 pub(crate) trait Sensor: Send {
     /// Reads the gauge for the tick at `tick_ms`. This runs on the protocol's thread, so a sensor
@@ -51,10 +56,11 @@ impl Reply {
     }
 }
 
-pub(crate) fn open(config: &SensorConfig) -> Result<Box<dyn Sensor>> {
+pub(crate) fn open(config: &SensorConfig, data_dir: &Path) -> Result<Box<dyn Sensor>> {
     match config {
         SensorConfig::Trace { path, trace_start_ms, max_age_s } => {
-            Ok(Box::new(replay::Replay::open(path, *trace_start_ms, *max_age_s)?))
+            let file = TraceFile::open(path, *trace_start_ms, *max_age_s)?;
+            Ok(Box::new(replay::Replay::spawn(file, data_dir.join("logger"))?))
         }
         SensorConfig::Sdi12(it) => Ok(Box::new(Polled::spawn(SlowGauge::Sdi12(it.clone(), None))?)),
         SensorConfig::Command(it) => Ok(Box::new(Polled::spawn(SlowGauge::Command(it.clone()))?)),

@@ -6,11 +6,11 @@
 //! - *A late answer waits in a buffer.* A serial line is opened afresh for every sample, and emptied.
 //!   A TCP connection numbers its answers, so it is kept until something goes wrong on it.
 //! - *A late answer arrives just as the next is awaited.* RTU numbers no answers, so after a
-//!   question that was not answered the next sample asks nothing. Nor does the first, for the
-//!   process before may have asked. An answer would have to be two periods late. A TCP gateway may
+//!   question that was not answered nothing is asked for two periods. Nor in the first sample,
+//!   for the process before may have asked. A TCP gateway may
 //!   pass a late answer on to the next connection, whose numbers start again. So the same pause
 //!   follows a question that a new connection left unanswered.
-//! - *The station itself was paused.* A level is dropped unless it is ready soon after its tick. The
+//! - *The station itself was paused.* A question is asked, and a level kept, only soon after its tick. The
 //!   time for which the station waited on purpose does not count.
 //! - *The gauge answers, but has stopped measuring.* Its counter, if it has one, must have moved
 //!   since the epoch before, or within `max_age_s`.
@@ -28,7 +28,7 @@ use tokio_modbus::client::{Client, Context, rtu, tcp};
 use tokio_modbus::{Request, Response, Slave};
 use tokio_serial::{ClearBuffer, SerialPort, SerialPortBuilderExt, StopBits};
 
-use super::echo::WithoutEcho;
+use super::rtu_line::RtuLine;
 use super::{NO_ANSWER, Reply, Sensor, TOO_OLD, UNREACHABLE};
 use crate::config::gauge::{GaugeConfig, Link, Parity, Table};
 
@@ -65,8 +65,15 @@ async fn answer_requests(
     // The timeout, and as long again for this thread to wake.
     let max_age_ms = gauge.config.timeout_ms.saturating_mul(2);
     let mut last: Option<(Epoch, u64, Instant)> = None;
+    // When the last question that may still be answered was given up.
+    let mut given_up: Option<Instant> = None;
     while let Some((tick_ms, reply)) = queue.recv().await {
         let epoch = reply.epoch;
+        let period_ms = last.and_then(|(before, before_ms, _)| {
+            tick_ms.abs_diff(before_ms).checked_div(epoch.abs_diff(before))
+        });
+        let quiet_ms = period_ms.map_or(0, |it| 2 * it - max_age_ms.max(it / 10).min(it));
+        gauge.unanswered |= given_up.is_some_and(|it| it.elapsed().as_millis() < quiet_ms.into());
         let follows = |(before, before_ms, asked): (Epoch, u64, Instant)| {
             // A small step of the clock must not cost an epoch.
             let period_ms = tick_ms.saturating_sub(before_ms);
@@ -78,14 +85,18 @@ async fn answer_requests(
             gauge.counter = None;
         }
         let due_ms = tick_ms.saturating_add(reply.held_ms);
-        let fault = match gauge.sample_mm().await {
-            Ok(level_mm) if now_ms().saturating_sub(due_ms) <= max_age_ms => {
-                reply.send(level_mm);
-                None
+        let is_in_time = || now_ms().saturating_sub(due_ms) <= max_age_ms;
+        let sample = async {
+            let asks = !gauge.unanswered;
+            ensure!(!asks || is_in_time(), "the station woke too long after the tick");
+            let level_mm = gauge.sample_mm().await;
+            if asks {
+                given_up = gauge.unanswered.then(Instant::now);
             }
-            Ok(_) => Some("the level came too long after the tick".to_owned()),
-            Err(error) => Some(format!("{error:#}")),
+            ensure!(level_mm.is_err() || is_in_time(), "the level came too long after the tick");
+            level_mm
         };
+        let fault = sample.await.map(|it| reply.send(it)).err().map(|it| format!("{it:#}"));
         faults.send_replace(fault.inspect(|cause| tracing::warn!(epoch, "no report: {cause}")));
     }
 }
@@ -186,12 +197,8 @@ impl ModbusGauge {
     }
 
     fn attach_rtu(&self, line: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) -> Context {
-        let unit = Slave(self.config.unit);
-        if self.config.echo {
-            rtu::attach_slave(WithoutEcho::new(line), unit)
-        } else {
-            rtu::attach_slave(line, unit)
-        }
+        let GaugeConfig { unit, echo, .. } = self.config;
+        rtu::attach_slave(RtuLine::new(line, unit, echo), Slave(unit))
     }
 
     async fn connect(&self) -> Result<Context> {
@@ -354,5 +361,20 @@ mod tests {
             station
         );
         assert_eq!(Vec::from_iter(samples.try_iter().map(|it| it.epoch)), [2, 10]);
+    }
+
+    #[tokio::test]
+    async fn the_pause_after_an_unanswered_question_is_of_time_and_not_of_samples() {
+        let config = gateway(|count, number| (count > 1).then_some((number, count)));
+        let config = GaugeConfig { counter_address: None, timeout_ms: 200, ..config };
+        let ((requests, queue), (post, samples)) =
+            (mpsc::channel(8), Ringer::new(|| ()).mailbox(8));
+        for epoch in 1..=4 {
+            let reply = Reply { epoch, held_ms: 0, post: post.clone() };
+            requests.try_send((now_ms() + 60_000 * epoch, reply)).unwrap();
+        }
+        drop(requests);
+        answer_requests(ModbusGauge::new(config), queue, watch::Sender::default()).await;
+        assert_eq!(samples.try_iter().count(), 0);
     }
 }

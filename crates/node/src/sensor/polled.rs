@@ -10,13 +10,9 @@ use anyhow::{Result, anyhow, ensure};
 use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::{Reply, Sensor, TOO_OLD, command, sdi12};
+use super::{MAX_AHEAD_MS, Reply, Sensor, TOO_OLD, command, sdi12};
 use crate::clock::now_ms;
 use crate::config::sensor::{CommandConfig, Sdi12Config};
-
-/// How far a logger's clock may be ahead. Any more, and its last row would pass for fresh long
-/// after it had stopped.
-const MAX_AHEAD_MS: i64 = 5000;
 
 #[derive(Clone, Copy)]
 pub(super) struct Measurement {

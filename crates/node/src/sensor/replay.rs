@@ -1,45 +1,83 @@
 //! A [`Trace`] as a station's gauge. A logger may append to the file, so each sample looks at it.
+//!
+//! A recording's last row holds for ever, and a logger's must not. A file is a logger's if
+//! `max_age_s` says so, or once new rows have been seen to arrive in it.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::mpsc;
 use std::time::SystemTime;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use tokio::sync::watch;
 
-use super::{Reply, Sensor, Trace};
+use super::{MAX_AHEAD_MS, Reply, Sensor, Trace};
+use crate::config::sensor::DEFAULT_MAX_AGE_S;
+use crate::{files, table};
 
-pub struct Replay(Arc<Mutex<TraceFile>>);
+/// A longer time between two rows was an outage, and is not the logger's interval.
+const LONGEST_INTERVAL_MS: i64 = 2 * 3_600_000;
+
+/// Looks at the file on a thread of its own, since it may be long, or lie on a share that hangs.
+pub struct Replay(mpsc::SyncSender<(u64, Reply)>, watch::Receiver<Option<String>>);
 
 impl Replay {
-    pub fn open(path: &Path, start_ms: u64, max_age_s: Option<u32>) -> Result<Self> {
-        Ok(Self(Arc::new(Mutex::new(TraceFile::open(path, start_ms, max_age_s)?))))
+    /// The file at `memory` carries a [`Logger`] across restarts.
+    pub fn spawn(mut file: TraceFile, memory: PathBuf) -> Result<Self> {
+        let ((requests, queue), (faults, fault)) = (mpsc::sync_channel(1), watch::channel(None));
+        let replay = Self(requests, fault);
+        let mut saved = Logger::load(&memory);
+        file.logger = saved;
+        let work = move || {
+            for (tick_ms, reply) in queue {
+                let (epoch, level_mm) = (reply.epoch, file.sample_mm(tick_ms));
+                let fault = level_mm.map(|it| reply.send(it)).err().map(|it| format!("{it:#}"));
+                // A lasting cause is logged once.
+                if let (true, Some(cause)) = (faults.send_replace(fault.clone()) != fault, &fault) {
+                    tracing::warn!(epoch, "no report: {cause}");
+                }
+                if file.logger != saved && Logger::save(file.logger, &memory).is_ok() {
+                    saved = file.logger;
+                }
+            }
+        };
+        thread::Builder::new().name("gauge".into()).spawn(work)?;
+        Ok(replay)
     }
 }
 
 impl Sensor for Replay {
     fn fault(&self) -> Option<String> {
-        self.0.try_lock().ok()?.complaint.clone()
+        self.1.borrow().clone()
     }
 
     fn sample(&mut self, tick_ms: u64, reply: Reply) {
-        let Ok(mut file) = self.0.try_lock() else {
-            return tracing::warn!(epoch = reply.epoch, "no report: the trace is still being read");
-        };
-        if file.is_as_read() {
-            return file.answer(tick_ms, reply);
+        let epoch = reply.epoch;
+        if self.0.try_send((tick_ms, reply)).is_err() {
+            tracing::warn!(epoch, "no report: the trace is still being read");
         }
-        // A long file takes too long for the protocol's thread.
-        let shared = Arc::clone(&self.0);
-        let read = move || {
-            if let Ok(mut file) = shared.lock() {
-                file.read_again();
-                file.answer(tick_ms, reply);
-            }
-        };
-        if let Err(error) = thread::Builder::new().name("gauge".into()).spawn(read) {
-            tracing::warn!("no report: {error}");
-        }
+    }
+}
+
+/// What has been seen of a program that adds rows to the file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Logger {
+    /// The time of the first row that it added. A file that ends before that is another file.
+    since_ms: i64,
+    /// For how long its last row holds.
+    max_age_ms: i64,
+}
+
+impl Logger {
+    fn load(path: &Path) -> Option<Self> {
+        let text = fs::read_to_string(path).ok()?;
+        let (since_ms, max_age_ms) = text.split_once(' ')?;
+        Some(Self { since_ms: since_ms.parse().ok()?, max_age_ms: max_age_ms.parse().ok()? })
+    }
+
+    fn save(logger: Option<Self>, path: &Path) -> std::io::Result<()> {
+        let text = logger.map(|it| format!("{} {}", it.since_ms, it.max_age_ms));
+        files::replace(path, text.unwrap_or_default().as_bytes(), files::PUBLIC_MODE)
     }
 }
 
@@ -50,66 +88,102 @@ fn version(path: &Path) -> Version {
     fs::metadata(path).and_then(|it| Ok((it.len(), it.modified()?))).ok()
 }
 
+/// Up to the end of the last line that has one.
+fn ended(text: &str) -> &str {
+    &text[..text.rfind('\n').map_or(0, |at| at + 1)]
+}
+
 /// A trace whose file may change.
 pub struct TraceFile {
     path: PathBuf,
     start_ms: u64,
     max_age_s: Option<u32>,
+    logger: Option<Logger>,
+    /// The time of the last row that could be read, and how often that has grown.
+    end_ms: i64,
+    growths: u64,
+    opened: Version,
+    /// At the last sample.
     version: Version,
     /// The last line had no end, and was left out in case the logger was still writing it.
     is_cut_short: bool,
     trace: Result<Trace>,
-    /// Why the last sample gave no report, so that a lasting cause is logged once.
-    complaint: Option<String>,
 }
 
 impl TraceFile {
     pub fn open(path: &Path, start_ms: u64, max_age_s: Option<u32>) -> Result<Self> {
-        let (version, trace, path) = (version(path), Ok(Trace::load(path)?), path.to_owned());
-        Ok(Self { path, start_ms, max_age_s, version, is_cut_short: false, trace, complaint: None })
-    }
-
-    /// What a station would report at this time. It blocks while it reads a file that has changed.
-    pub fn sample_mm(&mut self, time_ms: u64) -> Result<i32> {
-        if !self.is_as_read() {
-            self.read_again();
-        }
-        self.level_mm(time_ms)
-    }
-
-    /// A file that has gone has no news, and the trace that was read still holds.
-    fn is_as_read(&self) -> bool {
-        version(&self.path).is_none_or(|now| Some(now) == self.version && !self.is_cut_short)
-    }
-
-    fn read_again(&mut self) {
-        let before = std::mem::replace(&mut self.version, version(&self.path));
-        let mut read = || {
-            let bytes = fs::read(&self.path)?;
-            let ended = bytes.iter().rposition(|it| b"\r\n".contains(it)).map_or(0, |at| at + 1);
-            self.is_cut_short = ended < bytes.len() && before != self.version;
-            Trace::parse(if self.is_cut_short { &bytes[..ended] } else { &bytes })
+        let opened = version(path);
+        let read = || {
+            let text = table::text(&fs::read(path)?);
+            let finished = max_age_s.and_then(|_| Trace::from_text(ended(&text)).ok());
+            let trace = finished.map_or_else(|| Trace::from_text(&text), Ok)?;
+            anyhow::Ok((trace, text.ends_with('\n')))
         };
-        self.trace = read().context("the trace has changed, and cannot be used");
+        let (trace, is_ended) =
+            read().with_context(|| format!("cannot use the trace {}", path.display()))?;
+        Ok(Self {
+            path: path.to_owned(),
+            start_ms,
+            max_age_s,
+            logger: None,
+            end_ms: trace.end_ms(),
+            growths: 0,
+            opened,
+            version: opened.filter(|_| is_ended),
+            is_cut_short: false,
+            trace: Ok(trace),
+        })
     }
 
-    fn level_mm(&self, tick_ms: u64) -> Result<i32> {
-        let offset_ms = tick_ms.wrapping_sub(self.start_ms).cast_signed();
-        let row = self.trace.as_ref().map_err(|error| anyhow!("{error:#}"))?.row_at(offset_ms);
+    /// What a station would report at this time. It blocks while it looks at the file.
+    pub fn sample_mm(&mut self, time_ms: u64) -> Result<i32> {
+        let offset_ms = time_ms.wrapping_sub(self.start_ms).cast_signed();
+        // A file that has gone has no news, and the trace that was read still holds.
+        let now = version(&self.path);
+        if now.is_some() && (now != self.version || self.is_cut_short) {
+            self.trace = self.read_again(now).context("the trace has changed, and cannot be used");
+        }
+        let trace = self.trace.as_ref().map_err(|error| anyhow!("{error:#}"))?;
+        let (row, end_ms) = (trace.row_at(offset_ms), trace.end_ms());
+        let is_ahead = end_ms.saturating_sub(offset_ms) > MAX_AHEAD_MS;
+        self.note_the_end(end_ms, is_ahead);
         let age_ms = offset_ms.saturating_sub(row.offset_ms);
-        let is_fresh = self.max_age_s.is_none_or(|most_s| age_ms <= 1000 * i64::from(most_s));
-        ensure!(is_fresh, "the trace's last measurement is older than `max_age_s`");
+        if let Some(most_s) = self.max_age_s {
+            ensure!(!is_ahead, "the trace's last measurement is dated in the future");
+            let is_fresh = age_ms <= 1000 * i64::from(most_s);
+            ensure!(is_fresh, "the trace's last measurement is older than `max_age_s`");
+        } else if let Some(logger) = self.logger.filter(|_| row.offset_ms == end_ms) {
+            ensure!(age_ms <= logger.max_age_ms, "the logger has stopped adding rows to the trace");
+        }
         row.level_mm()
     }
 
-    fn answer(&mut self, tick_ms: u64, reply: Reply) {
-        let epoch = reply.epoch;
-        let sent = self.level_mm(tick_ms).map(|level_mm| reply.send(level_mm));
-        let complaint = sent.err().map(|error| format!("{error:#}"));
-        if let Some(cause) = complaint.as_ref().filter(|_| complaint != self.complaint) {
-            tracing::warn!(epoch, "no report: {cause}");
+    fn read_again(&mut self, now: Version) -> Result<Trace> {
+        let text = table::text(&fs::read(&self.path)?);
+        let has_changed = std::mem::replace(&mut self.version, now) != now;
+        let is_recording = now == self.opened && self.max_age_s.is_none() && self.logger.is_none();
+        let may_be_cut = !text.ends_with('\n') && !is_recording;
+        self.is_cut_short = may_be_cut && has_changed;
+        let mut trace = Trace::from_text(if self.is_cut_short { ended(&text) } else { &text })?;
+        if may_be_cut && !has_changed {
+            trace.doubt_the_last_level();
         }
-        self.complaint = complaint;
+        Ok(trace)
+    }
+
+    /// A file that grew once, into the future, is a recording that somebody has extended.
+    fn note_the_end(&mut self, end_ms: i64, is_ahead: bool) {
+        const LEAST_AGE_MS: i64 = 1000 * DEFAULT_MAX_AGE_S as i64;
+        let grown_ms = end_ms.saturating_sub(std::mem::replace(&mut self.end_ms, end_ms));
+        self.logger = self.logger.filter(|it| it.since_ms <= end_ms);
+        self.growths += u64::from(grown_ms > 0);
+        if grown_ms > 0 && (!is_ahead || self.growths > 1) {
+            let interval_ms = if grown_ms > LONGEST_INTERVAL_MS { 0 } else { grown_ms };
+            // Two intervals and a half, in whole minutes so that it seldom has to be saved.
+            let max_age_ms = (interval_ms * 5 / 2 / LEAST_AGE_MS + 1) * LEAST_AGE_MS;
+            let since_ms = self.logger.map_or(end_ms, |it| it.since_ms);
+            self.logger = Some(Logger { since_ms, max_age_ms });
+        }
     }
 }
 
@@ -125,17 +199,25 @@ mod tests {
         max_age_s: Option<u32>,
         steps: [(&str, u64); N],
     ) -> [Option<i32>; N] {
-        let mut file = tempfile::NamedTempFile::new().unwrap();
-        write!(file, "seconds,level_mm\n0,1000\n").unwrap();
-        let mut replay = Replay::open(file.path(), 0, max_age_s).unwrap();
+        let dir = tempfile::tempdir().unwrap();
+        let (mut file, mut trace) = open(dir.path(), "0,1000\n", max_age_s);
         steps.map(|(text, second)| {
             write!(file, "{text}").unwrap();
-            let (post, samples) = Ringer::new(|| ()).mailbox(1);
-            replay.sample(1000 * second, Reply { epoch: 0, held_ms: 0, post });
-            let sample = samples.recv().ok();
-            drop(replay.0.lock());
-            sample.map(|it| it.level_mm)
+            trace.sample_mm(1000 * second).ok()
         })
+    }
+
+    fn open(dir: &Path, rows: &str, max_age_s: Option<u32>) -> (fs::File, TraceFile) {
+        let mut file = fs::File::create(dir.join("trace")).unwrap();
+        write!(file, "seconds,level_mm\n{rows}").unwrap();
+        (file, TraceFile::open(&dir.join("trace"), 0, max_age_s).unwrap())
+    }
+
+    /// Asks for a sample, and gives a way to wait for it.
+    fn ask(replay: &mut Replay, second: u64) -> impl FnOnce() -> Option<i32> + use<> {
+        let (post, samples) = Ringer::new(|| ()).mailbox(1);
+        replay.sample(1000 * second, Reply { epoch: 0, held_ms: 0, post });
+        move || samples.recv().ok().map(|it| it.level_mm)
     }
 
     #[test]
@@ -154,5 +236,53 @@ mod tests {
     fn a_logger_that_has_stopped_gives_no_report() {
         let steps = [("", 60), ("", 61), ("62,7\n", 65)];
         assert_eq!(reports(Some(60), steps), [Some(1000), None, Some(7)]);
+    }
+
+    #[test]
+    fn a_file_that_is_seen_to_grow_expires_by_default_and_a_recording_never() {
+        let steps = [("", 9000), ("9000,7\n", 9000), ("9005,8\n", 9005), ("", 9065), ("", 9066)];
+        assert_eq!(reports(None, steps), [Some(1000), Some(7), Some(8), Some(8), None]);
+        let slow = [("900,7\n", 900), ("", 2800), ("", 3300)];
+        assert_eq!(reports(None, slow), [Some(7), Some(7), None]);
+        assert_eq!(reports(None, [("60,7\n", 5), ("", 9000)]), [Some(1000), Some(7)]);
+    }
+
+    #[test]
+    fn a_restart_does_not_make_a_recording_of_a_dead_loggers_file() {
+        let dir = tempfile::tempdir().unwrap();
+        let (memory, (mut file, trace)) = (dir.path().join("m"), open(dir.path(), "0,1\n", None));
+        let mut replay = Replay::spawn(trace, memory.clone()).unwrap();
+        writeln!(file, "5,2").unwrap();
+        assert_eq!([ask(&mut replay, 5)(), ask(&mut replay, 10)()], [Some(2); 2]);
+        for (rows, level_mm) in [("0,1\n5,2\n", None), ("0,3\n", Some(3))] {
+            let mut replay = Replay::spawn(open(dir.path(), rows, None).1, memory.clone()).unwrap();
+            assert_eq!(ask(&mut replay, 900)(), level_mm);
+        }
+    }
+
+    #[test]
+    fn half_a_level_is_never_reported() {
+        let steps = [("5,10", 5), ("", 10), ("", 15), ("12\n", 20)];
+        assert_eq!(reports(None, steps), [Some(1000), None, None, Some(1012)]);
+        let dir = tempfile::tempdir().unwrap();
+        for rows in ["0,9000\n5,90", "0,9000\n5"] {
+            assert_eq!(open(dir.path(), rows, Some(60)).1.sample_mm(5000).unwrap(), 9000);
+        }
+        assert_eq!(open(dir.path(), "0,9000\n5,90", None).1.sample_mm(5000).unwrap(), 90);
+    }
+
+    #[test]
+    fn a_logger_whose_clock_is_ahead_gives_no_report() {
+        assert_eq!(reports(Some(120), [("8,7\n", 5), ("3600,9\n", 10)]), [Some(1000), None]);
+    }
+
+    #[test]
+    fn a_file_in_utf_16_may_grow() {
+        let wide = |text: &str| Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+        let mut file = tempfile::NamedTempFile::new().unwrap();
+        file.write_all(&wide("\u{feff}seconds,level_mm\r\n0,1\r\n")).unwrap();
+        let mut trace = TraceFile::open(file.path(), 0, None).unwrap();
+        file.write_all(&wide("5,2\r\n")).unwrap();
+        assert_eq!(trace.sample_mm(5000).unwrap(), 2);
     }
 }

@@ -2,6 +2,10 @@
 //!
 //! Each measurement starts with a command to measure. A sensor drops its old values on that
 //! command, so none can be read twice.
+//!
+//! Answers do not say which command they are for. But they come in order, and a command that is
+//! repeated gets the same answer again. So each repeat leaves a copy of its answer *owed*, and such
+//! a copy is never taken for the answer to the next command.
 
 use std::time::Duration;
 
@@ -18,6 +22,12 @@ use crate::config::sensor::Sdi12Config;
 /// The standard asks for a break of 12 ms, and then 8.33 ms of rest.
 const BREAK: Duration = Duration::from_millis(15);
 const REST: Duration = Duration::from_millis(10);
+/// One character at 1,200 baud.
+const CHARACTER: Duration = Duration::from_micros(8334);
+/// A sensor begins its answer within 15 ms of a command, and sleeps again after 100 ms of silence.
+const FIRST_BYTE: Duration = Duration::from_millis(55);
+/// It may take 100 ms to wake. The last of so many commands comes later than that after the break.
+const SENDS_AFTER_A_BREAK: usize = 3;
 /// The longest answer takes 0.7 s at 1,200 baud.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 const TRIES: usize = 3;
@@ -41,7 +51,7 @@ pub(super) async fn measure(
     let time_ms = now_ms().cast_signed();
     let working = kept.take().filter(|it| it.clear(ClearBuffer::Input).is_ok());
     let port = kept.insert(working.map_or_else(|| open(config), Ok)?);
-    let values = Bus { port, config }.values().await?;
+    let values = Bus::new(port, config).values().await?;
     let too_few = || format!("the gauge gave {} values, which is fewer than `value`", values.len());
     let value = values.get(config.value as usize - 1).with_context(too_few)?;
     Ok(Measurement { level_mm: config.scale().level_mm(*value)?, time_ms })
@@ -50,10 +60,21 @@ pub(super) async fn measure(
 struct Bus<'a> {
     port: &'a mut SerialStream,
     config: &'a Sdi12Config,
+    /// The last command, which a single wire hands back.
+    sent: String,
+    /// The line so far.
+    heard: String,
+    owed: Vec<String>,
 }
 
-impl Bus<'_> {
+impl<'a> Bus<'a> {
+    fn new(port: &'a mut SerialStream, config: &'a Sdi12Config) -> Self {
+        Self { port, config, sent: String::new(), heard: String::new(), owed: Vec::new() }
+    }
+
     async fn values(&mut self) -> Result<Vec<f64>> {
+        // The rest of a line whose beginning was thrown away could pass for a whole one.
+        timeout(FIRST_BYTE, self.line()).await.ok();
         let command = &self.config.measure;
         let has_crc = command[1..].starts_with('C');
         let data = |line: &str| parse_values(line, has_crc);
@@ -67,7 +88,10 @@ impl Bus<'_> {
             while self.line().await? != ready {}
             anyhow::Ok(())
         };
-        timeout(wait, service_request).await.unwrap_or(Ok(()))?;
+        match timeout(wait, service_request).await {
+            Ok(result) => result?,
+            Err(_) => self.owed.push(ready),
+        }
         let mut values = Vec::new();
         for part in 0..10 {
             if values.len() < count {
@@ -82,13 +106,16 @@ impl Bus<'_> {
     }
 
     async fn ask<T>(&mut self, command: &str, parse: impl Fn(&str) -> Option<T>) -> Result<T> {
-        let mut tries = 1..TRIES;
+        self.sent = format!("{}{command}!", self.config.address);
+        let (mut tries, mut sends) = (1..TRIES, 0);
         loop {
-            let line =
-                timeout(ANSWER_TIMEOUT, self.exchange(command)).await.ok().context(NO_ANSWER);
-            let answer = line.flatten().and_then(|line| {
+            let line = timeout(ANSWER_TIMEOUT, self.exchange(&mut sends)).await;
+            let answer = line.ok().context(NO_ANSWER).flatten().and_then(|line| {
                 let ours = Some(&*line).filter(|it| it.starts_with(self.config.address));
-                ours.and_then(&parse).with_context(|| format!("{GARBLED}: {line:?}"))
+                let answer =
+                    ours.and_then(&parse).with_context(|| format!("{GARBLED}: {line:?}"))?;
+                self.owed = vec![line; sends - 1];
+                Ok(answer)
             });
             if answer.is_ok() || tries.next().is_none() {
                 return answer;
@@ -96,27 +123,50 @@ impl Bus<'_> {
         }
     }
 
-    async fn exchange(&mut self, command: &str) -> Result<String> {
-        if self.config.adapter_baud.is_none() {
+    async fn exchange(&mut self, sends: &mut usize) -> Result<String> {
+        // A line that broke off must not run on into the next.
+        if !self.heard.is_empty() {
+            self.heard.push('\0');
+        }
+        let is_bare = self.config.adapter_baud.is_none();
+        if is_bare {
             self.port.set_break()?;
             sleep(BREAK).await;
             self.port.clear_break()?;
             sleep(REST).await;
         }
-        self.port.clear(ClearBuffer::Input)?;
-        self.port.write_all(format!("{}{command}!", self.config.address).as_bytes()).await?;
-        self.line().await
+        for _ in 0..if is_bare { SENDS_AFTER_A_BREAK } else { 1 } {
+            *sends += 1;
+            self.port.write_all(self.sent.as_bytes()).await?;
+            let patience = CHARACTER * self.sent.len() as u32 + FIRST_BYTE;
+            match timeout(patience, self.answer()).await {
+                Ok(answer) => return answer,
+                Err(_) if self.heard.is_empty() => {}
+                Err(_) => break,
+            }
+        }
+        self.answer().await
     }
 
-    /// On one wire the station hears itself: its break as a zero, and its command up to the `!`.
+    async fn answer(&mut self) -> Result<String> {
+        loop {
+            let line = self.line().await?;
+            let Some(at) = self.owed.iter().position(|it| *it == line) else { return Ok(line) };
+            self.owed.remove(at);
+        }
+    }
+
+    /// On one wire the station hears itself: its break as a zero, and its command. A zero within a
+    /// line is a character with a parity error, and stays, so that the line is refused.
     async fn line(&mut self) -> Result<String> {
-        let mut line = String::new();
         for _ in 0..MAX_LINE_BYTES {
             match self.port.read_u8().await.context(UNREACHABLE)? {
-                b'\n' => return Ok(line),
-                b'!' => line.clear(),
-                b'\0' | b'\r' => {}
-                byte => line.push(byte.into()),
+                b'\0' | b'\r' | b'\n' if self.heard.is_empty() => {}
+                b'\n' => return Ok(std::mem::take(&mut self.heard).trim_end_matches('\r').into()),
+                byte => self.heard.push(byte.into()),
+            }
+            if self.heard.ends_with('!') && self.heard.ends_with(&self.sent) {
+                self.heard.clear();
             }
         }
         bail!("{GARBLED}: it has no end")
@@ -163,5 +213,61 @@ mod tests {
         for garbled in ["03.14", "0+3e1", "0+", "0+3.1.4", "0+3é"] {
             assert_eq!(read(garbled, false), None, "{garbled}");
         }
+    }
+
+    /// The values of one measurement, from a sensor that answers each command with this text.
+    async fn values(keys: &str, mut sensor: impl FnMut(&str) -> &'static str) -> Option<String> {
+        let usual = "device = ''\naddress = '0'\nscale_mm = 1.0\noffset_mm = 0\nvalid = [0.0, 1.0]";
+        let config = toml::from_str(&format!("measure = 'M'\n{keys}\n{usual}")).unwrap();
+        let (mut far, mut near) = SerialStream::pair().unwrap();
+        let serve = async {
+            let mut command = String::new();
+            while let Ok(byte) = far.read_u8().await {
+                command.push(byte.into());
+                if byte == b'!' {
+                    far.write_all(sensor(&std::mem::take(&mut command)).as_bytes()).await.unwrap();
+                }
+            }
+        };
+        let mut bus = Bus::new(&mut near, &config);
+        tokio::select! {
+            values = bus.values() => values.ok().map(|it| format!("{it:?}")),
+            () = serve => unreachable!(),
+        }
+    }
+
+    #[tokio::test]
+    async fn a_parity_error_costs_the_answer_and_not_a_digit() {
+        for damaged in ["0+\x003.412\r\n", "0+13.41\0\r\n", "0+1\r3.412\r\n"] {
+            let mut answers = [damaged].into_iter();
+            let sensor = |command: &str| match command {
+                "0M!" => "00001\r\n",
+                _ => answers.next().unwrap_or("\x000+13.412\r\n"),
+            };
+            assert_eq!(values("", sensor).await.unwrap(), "[13.412]");
+        }
+    }
+
+    #[tokio::test]
+    async fn the_answer_to_a_retry_is_not_taken_for_the_next_commands() {
+        let mut answers = ["00002\r\n", "", "0+14.5\r\n", "0+14.5\r\n0+3.412\r\n"].into_iter();
+        let sensor = |_: &str| answers.next().unwrap_or("0+3.412\r\n");
+        assert_eq!(values("adapter_baud = 9600", sensor).await.unwrap(), "[14.5, 3.412]");
+    }
+
+    #[tokio::test]
+    async fn a_late_service_request_is_no_answer() {
+        let sensor = |command: &str| if command == "0M!" { "00001\r\n" } else { "0\r\n0+3.4\r\n" };
+        assert_eq!(values("adapter_baud = 9600", sensor).await.unwrap(), "[3.4]");
+    }
+
+    #[tokio::test]
+    async fn a_command_is_repeated_while_a_sensor_wakes() {
+        let mut unheard = 0..TRIES;
+        let sensor = |command: &str| match command {
+            "0M!" => unheard.next().map_or("00001\r\n", |_| ""),
+            _ => "0+3.4\r\n",
+        };
+        assert_eq!(values("", sensor).await.unwrap(), "[3.4]");
     }
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::measurement::{is_no_data_code, parse_whole_mm};
+use crate::measurement::{is_no_data_code, parse_duration_ms, parse_optional_mm};
 use crate::table;
 
 const COLUMNS: [&str; 2] = ["seconds", "level_mm"];
@@ -29,18 +29,22 @@ impl Trace {
     }
 
     pub fn parse(bytes: &[u8]) -> Result<Self> {
-        let text = table::text(bytes);
+        Self::from_text(&table::text(bytes))
+    }
+
+    pub(super) fn from_text(text: &str) -> Result<Self> {
         let places = |names: &[String]| {
             let [seconds, level] = COLUMNS.map(|column| names.iter().position(|it| it == column));
             seconds.zip(level)
         };
         let no_header = || format!("its header must be `{}`", COLUMNS.join(","));
         let (names, lines) =
-            table::read(&text, |it| places(it).is_some()).with_context(no_header)?;
+            table::read(text, |it| places(it).is_some()).with_context(no_header)?;
         let (places, mut rows) = (places(&names).with_context(no_header)?, Vec::<Row>::new());
-        for table::Row { line: number, cells } in lines {
-            let has_extra = cells.iter().skip(names.len()).any(|it| !it.is_empty());
-            ensure!(!has_extra, "line {number}: it has more fields than the header");
+        let named = names.iter().filter(|it| COLUMNS.contains(&it.as_str()));
+        ensure!(named.count() == COLUMNS.len(), "its header has `seconds` or `level_mm` twice");
+        for line in lines {
+            let table::Row { line: number, cells } = line?;
             let row = Row::parse(&cells, places).with_context(|| format!("line {number}"))?;
             let is_in_order = rows.last().is_none_or(|last| last.offset_ms <= row.offset_ms);
             ensure!(is_in_order, "line {number}: `seconds` goes backwards");
@@ -60,15 +64,34 @@ impl Trace {
     pub(super) fn row_at(&self, offset_ms: i64) -> Row {
         self.rows[self.rows.partition_point(|row| row.offset_ms <= offset_ms).saturating_sub(1)]
     }
+
+    /// The time of the last row.
+    pub(super) fn end_ms(&self) -> i64 {
+        self.row_at(i64::MAX).offset_ms
+    }
+
+    /// Drops the last level if it may have lost digits: one more would bring it nearer to the level
+    /// before it.
+    pub(super) fn doubt_the_last_level(&mut self) {
+        let mut levels = self.rows.iter().rev().filter_map(|it| it.level_mm().ok().map(i64::from));
+        let is_cut =
+            |(last, before): (i64, i64)| (10 * last).abs_diff(before) < last.abs_diff(before);
+        if levels.next().zip(levels.next()).is_some_and(is_cut)
+            && let Some(row) = self.rows.last_mut()
+        {
+            row.value = None;
+        }
+    }
 }
 
 impl Row {
     fn parse(cells: &[String], (seconds, level): (usize, usize)) -> Result<Self> {
         let (seconds, level) =
             cells.get(seconds).zip(cells.get(level)).context("it needs two fields")?;
-        let offset = seconds.parse::<f64>().ok().filter(|offset| offset.is_finite());
-        let offset = offset.with_context(|| format!("{seconds:?} is not a number of seconds"))?;
-        Ok(Self { offset_ms: (offset * 1000.0).round() as i64, value: parse_whole_mm(level)? })
+        let offset_ms = parse_duration_ms(seconds, 1000.0)?;
+        let offset_ms =
+            offset_ms.with_context(|| format!("{seconds:?} is not a number of seconds"))?;
+        Ok(Self { offset_ms, value: parse_optional_mm(level)? })
     }
 
     pub fn level_mm(self) -> Result<i32> {
@@ -103,10 +126,21 @@ mod tests {
         let level_mm = |value: &str| {
             Trace::parse(format!("seconds,level_mm\n0,{value}").as_bytes()).unwrap().level_mm(0)
         };
-        for code in ["-9999", "-999999", "-999000", "-999999000", "999999", "NA", "NAN"] {
+        for code in [
+            "-9999",
+            "-999999",
+            "-999000",
+            "-999999000",
+            "999999",
+            "-32768",
+            "-2147483648",
+            "2147483647",
+            "NA",
+            "NAN",
+        ] {
             assert_eq!(level_mm(code), None, "{code}");
         }
-        for level in [0, -999, 999, 9000, 9999, 99_999, -10_000, 1_000_000, i32::MIN] {
+        for level in [0, -999, 999, 9000, 9999, 99_999, -10_000, 1_000_000, 32_767] {
             assert_eq!(level_mm(&level.to_string()), Some(level));
         }
     }
