@@ -1,15 +1,15 @@
 //! The loop that hands the sources' news to the guards, and shows, saves and logs what they make of it.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
-use basin_reading::{ReachId, Reading, SignedReading, SignedVoucher};
+use basin_reading::{Reading, SignedReading, SignedVoucher};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::clock::Clocks;
 use crate::config::Config;
+use crate::disk::Writer;
 use crate::evidence::Evidence;
 use crate::guard::{Guard, Verdict};
 use crate::registers::Panel;
@@ -33,11 +33,16 @@ pub struct Reach {
 }
 
 impl Reach {
-    fn take_voucher(&mut self, signed: &SignedVoucher, source: &str) -> Result<()> {
+    fn take_voucher(
+        &mut self,
+        signed: &SignedVoucher,
+        source: &str,
+        writer: &mut Writer,
+    ) -> Result<()> {
         if self.guard.vouch(&signed.voucher)? {
             let generation = signed.voucher.generation;
             tracing::info!(reach = %self.pin.reach, generation, source, "learned the witnesses");
-            self.voucher_file.save(signed);
+            self.voucher_file.save(signed, writer);
             self.doubts.send_replace(());
         }
         Ok(())
@@ -72,8 +77,7 @@ pub struct Dam {
     pub reaches: Vec<Reach>,
     pub panel: watch::Sender<Panel>,
     evidence: Evidence,
-    /// The first conflict of each reach that could not be written. It is tried at every heartbeat.
-    unsaved: BTreeMap<ReachId, [SignedReading; 2]>,
+    writer: Writer,
     conflicts: u64,
 }
 
@@ -105,7 +109,7 @@ impl Dam {
         }
         let statuses = reaches.iter().map(|reach| reach.guard.status()).collect();
         let panel = watch::Sender::new(Panel { heartbeat: 0, reaches: statuses });
-        Ok(Self { reaches, panel, evidence, unsaved: BTreeMap::new(), conflicts: 0 })
+        Ok(Self { reaches, panel, evidence, writer: Writer::spawn()?, conflicts: 0 })
     }
 
     /// Returns only if the configuration turns out to be wrong.
@@ -119,12 +123,12 @@ impl Dam {
                 _ = heartbeat.tick() => self.beat(),
                 _ = look.tick() => {}
             }
+            self.writer.settle().await;
             self.show();
         }
     }
 
     fn beat(&mut self) {
-        self.unsaved.retain(|_, pair| self.evidence.keep(*pair).is_err());
         self.panel.send_modify(|panel| panel.heartbeat = panel.heartbeat.wrapping_add(1));
     }
 
@@ -151,7 +155,9 @@ impl Dam {
                 }
             }
             News::Witnesses { voucher, answers } => {
-                voucher.iter().try_for_each(|signed| reach.take_voucher(signed, &source))?;
+                voucher
+                    .iter()
+                    .try_for_each(|signed| reach.take_voucher(signed, &source, &mut self.writer))?;
                 answers.into_iter().for_each(|answers| reach.guard.hear(answers));
             }
         }
@@ -161,7 +167,7 @@ impl Dam {
             tracing::info!(%reach, epoch, level_mm, source, "reading");
         }
         if let Some(pair) = guard.take_evidence() {
-            self.keep_evidence(pair);
+            self.evidence.save(pair, &mut self.writer);
         }
         Ok(())
     }
@@ -195,20 +201,6 @@ impl Dam {
         if self.conflicts.is_power_of_two() {
             let (evidence, so_far) = (Evidence::text(pair), self.conflicts);
             tracing::warn!(evidence, so_far, "an epoch has two signed readings");
-        }
-    }
-
-    /// If the disk fails, the alarm stands all the same and the log holds the evidence.
-    fn keep_evidence(&mut self, pair: [SignedReading; 2]) {
-        const ALARM: &str = "alarm: two different readings were signed for one epoch";
-        match self.evidence.keep(pair) {
-            Ok(Some(path)) => tracing::error!(evidence = %path.display(), "{ALARM}"),
-            Ok(None) => {}
-            Err(error) => {
-                self.unsaved.entry(pair[0].reading.reach).or_insert(pair);
-                let evidence = Evidence::text(pair);
-                tracing::error!(evidence, error = format!("{error:#}"), "{ALARM}");
-            }
         }
     }
 }

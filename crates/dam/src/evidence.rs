@@ -10,11 +10,12 @@ use anyhow::{Context, Result};
 use basin_archive::wire::OutcomeJson;
 use basin_reading::{ReachId, SignedReading};
 
-use crate::disk::write_durably;
+use crate::disk::{Writer, write_durably};
 
 /// Whoever has a reach's key can sign any number of conflicts. A few prove it.
 const MAX_FILES_A_REACH: usize = 100;
 
+#[derive(Clone)]
 pub struct Evidence {
     dir: PathBuf,
 }
@@ -36,8 +37,27 @@ impl Evidence {
         Ok(names.filter(|name| name.to_string_lossy().starts_with(&prefix)).count())
     }
 
+    /// If the disk fails, the alarm stands all the same and the log holds the evidence.
+    pub fn save(&self, pair: [SignedReading; 2], writer: &mut Writer) {
+        const ALARM: &str = "alarm: two different readings were signed for one epoch";
+        let (this, reading) = (self.clone(), pair[0].reading);
+        // No more wait for the disk than it would take.
+        let slot = reading.epoch % MAX_FILES_A_REACH as u64;
+        let what = format!("the evidence of {}, item {slot}", reading.reach);
+        writer.save(what, move || {
+            let kept = this.keep(pair).with_context(|| format!("{ALARM}: {}", Self::text(pair)))?;
+            kept.inspect(|path| tracing::error!(evidence = %path.display(), "{ALARM}"));
+            Ok(())
+        });
+    }
+
     /// Gives the file's path, unless this epoch or this reach has evidence enough already.
-    pub fn keep(&self, pair: [SignedReading; 2]) -> Result<Option<PathBuf>> {
+    fn keep(&self, pair: [SignedReading; 2]) -> Result<Option<PathBuf>> {
+        // Somebody may have moved the directory away, with older evidence in it.
+        if !self.dir.exists() {
+            Self::open(&self.dir)?;
+            File::open(self.dir.join(".."))?.sync_all()?;
+        }
         let reading = pair[0].reading;
         let path = self.dir.join(format!("{}-{}.json", reading.reach, reading.epoch));
         let is_needless = match path.metadata() {
@@ -79,5 +99,14 @@ mod tests {
         }
         assert_eq!(evidence.count(ReachId(7)).unwrap(), MAX_FILES_A_REACH);
         assert_eq!(evidence.count(ReachId(70)).unwrap(), 0);
+    }
+
+    #[test]
+    fn evidence_is_kept_after_its_directory_was_moved_away() {
+        let dir = tempfile::tempdir().unwrap();
+        let evidence = Evidence::open(&dir.path().join("evidence")).unwrap();
+        fs::rename(&evidence.dir, dir.path().join("old")).unwrap();
+        evidence.keep([signed(0, 0), signed(0, 1)]).unwrap();
+        assert_eq!(evidence.count(ReachId(7)).unwrap(), 1);
     }
 }

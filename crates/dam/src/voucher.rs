@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use basin_archive::wire::VoucherJson;
 use basin_reading::{GroupKey, ReachId, SignedVoucher};
 
-use crate::disk::write_durably;
+use crate::disk::{Writer, write_durably};
 
 /// A reach, and the key that the dam has pinned for it.
 #[derive(Clone, Copy)]
@@ -44,11 +44,10 @@ impl VoucherFile {
             .ok()
     }
 
-    /// A full or read-only disk must not stop the levels.
-    pub fn save(&self, signed: &SignedVoucher) {
-        let json = serde_json::json!(VoucherJson::from(signed)).to_string();
-        if let Err(error) = write_durably(&self.0, json.as_bytes()) {
-            tracing::warn!(path = %self.0.display(), %error, "cannot save the voucher");
-        }
+    pub fn save(&self, signed: &SignedVoucher, writer: &mut Writer) {
+        let (path, json) =
+            (self.0.clone(), serde_json::json!(VoucherJson::from(signed)).to_string());
+        let what = format!("the voucher {}", path.display());
+        writer.save(what, move || Ok(write_durably(&path, json.as_bytes())?));
     }
 }
