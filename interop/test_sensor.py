@@ -162,7 +162,7 @@ def test_the_documented_sensors_are_accepted(station_file, tmp_path):
             assert next(lines).startswith("no report: cannot reach the gauge")
     config_file = station_file(logger)
     now = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
-    config_file.with_name("logger.csv").write_text(f"time,record,stage\n{now},7,3.412\n")
+    config_file.with_name("logger.csv").write_text(f"t,n,stage\r\n{now},7,3.412\r\n{now},8,3")
     with samples(config_file) as lines:
         assert next(lines) == "3412 mm"
 
@@ -286,6 +286,14 @@ def test_a_hung_command_is_killed_with_its_children(station_file):
         assert "longer than `timeout_ms`" in next(lines)
         child = Path("/proc", config_file.with_name("child").read_text().strip(), "cwd")
         wait_for("the child's end", lambda: not child.exists())
+
+
+def test_a_hung_command_ends_with_a_process_that_is_killed(station_file):
+    config_file = station_file(script("echo $$ > child; sleep 100", timeout_ms=99_000))
+    with samples(config_file):
+        pid = wait_for("the command", config_file.with_name("child").read_text).strip()
+        time.sleep(1)
+    wait_for("its end", lambda: not Path("/proc", pid, "cwd").exists())
 
 
 def test_a_station_whose_command_hangs_keeps_up_and_reports_no_old_level(tmp_path):
