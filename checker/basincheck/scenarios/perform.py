@@ -56,6 +56,8 @@ def perform(scenario: Scenario, directory: Path, seed: int, binaries: Path) -> l
         stage = Stage(basin, faults, history, recorder, reaches, draw)
         problems = _act(scenario, stage)
         end = stage.reach.epoch_at(now_ms()) - CLOSING_EPOCHS
+        if scenario.ends_healed:
+            stage.sweep_the_rest(end)
     verdict = judge(read_history(history.path), basin.cluster, plan.tolerance_mm)
     print(verdict.report())
     if scenario.ends_healed:

@@ -57,6 +57,7 @@ class Stage:
         self.expectations: list[Expectation] = []
         self.lapses: list[str] = []
         """Failures after which the script went on."""
+        self._swept_ms = 0.0
         self._history = history
         self._recorder = recorder
 
@@ -164,14 +165,20 @@ class Stage:
             time.sleep(PROBE_S)
         return now_ms() - self.reach.tick_ms(epoch)
 
-    def sweep(self) -> list[Answer]:
+    def sweep(self, since_ms: float = 0, until_ms: float | None = None) -> list[Answer]:
         """A lying witness is asked too, for it may hold a reading that it hid from the rest."""
         servers = self.basin.cluster.servers() + list(map(self.process, self.lying_witnesses()))
         servers = [server for server in servers if server.name not in self.faults.down]
-        answers = sweep(servers, self.reaches, 0, now_ms() - GRACE_MS)
+        self._swept_ms = until_ms or now_ms() - GRACE_MS
+        answers = sweep(servers, self.reaches, since_ms, self._swept_ms)
         for answer in answers:
             self._history.append(answer)
         return answers
+
+    def sweep_the_rest(self, end: int) -> None:
+        """Asks for the epochs before `end` that have passed since the last sweep began."""
+        if self._swept_ms < self.reach.tick_ms(end):
+            self.sweep(self._swept_ms, self.reach.tick_ms(end))
 
     def finish(self) -> None:
         """Every script ends healed: the basin must sign again, and leave nothing unknown."""
