@@ -19,7 +19,7 @@ from basincheck.rig import sandbox
 
 from support.dam import CONFLICT, GOOD, MISSED, NO_READING, Dam, run_dam
 from support.source import KEY_PEM, PERIOD_MS, ScriptedSource, epoch_now, reading
-from support.system import BASIN, ROOT, free_port, program, running, wait_for, wait_for_port
+from support.system import BASIN, ROOT, free_port, lack, program, running, wait_for, wait_for_port
 
 
 @pytest.fixture
@@ -152,7 +152,7 @@ def test_a_cleared_alarm_is_not_raised_again_by_a_replay_of_its_readings(tmp_pat
 def test_the_shipped_example_runs_where_the_shipped_unit_lets_it_write(tmp_path, source):
     """There is no systemd to run the unit, so its rules for files are made with mounts."""
     if not sandbox.is_available():
-        pytest.skip("needs a mount namespace")
+        lack("a mount namespace")
     units = ROOT / "deploy" / "systemd"
     unit = (units / "basin-.service.d" / "common.conf").read_text()
     unit = (unit + (units / "basin-dam@.service").read_text()).replace("%i", "north")

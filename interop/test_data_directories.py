@@ -70,7 +70,7 @@ def test_an_emptied_station_finds_a_witness_that_its_charter_does_not_name(tmp_p
         shutil.rmtree(node_dir(basin, "r01-s01") / "data")
         basin.start("r01-s01")
         wait_for("its health", lambda: status_of(basin.url("/healthz", "r01-s01")) == 200)
-        assert get_json(basin.url("/v1/reaches/r01/roster", "r01-s01"))["generation"] == 2
+        assert basin.roster("r01-s01")["generation"] == 2
 
 
 def test_a_station_that_was_off_while_every_witness_was_replaced_comes_back(tmp_path):
@@ -84,7 +84,7 @@ def test_a_station_that_was_off_while_every_witness_was_replaced_comes_back(tmp_
         rosters.unlink()
         basin.start("r01-s01")
         wait_for("its health", lambda: status_of(basin.url("/healthz", "r01-s01")) == 200)
-        assert get_json(basin.url("/v1/reaches/r01/roster", "r01-s01"))["generation"] == 2
+        assert basin.roster("r01-s01")["generation"] == 2
 
 
 @pytest.mark.parametrize(("name", "part"), [("w1", "data/r01/archive"), ("relay1", "data/r01")])

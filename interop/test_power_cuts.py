@@ -23,6 +23,7 @@ from support.system import get, get_json, wait_for
 
 ROUNDS = int(os.environ.get("BASIN_POWER_ROUNDS", 1))
 STATIONS = int(os.environ.get("BASIN_POWER_STATIONS", 5))
+SEED = int(os.environ.get("BASIN_POWER_SEED", 1))
 PERIOD_MS = 1500
 # So that a cut often falls between a write and its sync.
 SYNC_MS = 15
@@ -35,6 +36,7 @@ class Trial:
         self.basin, self.power, self.syncs = basin, power, syncs
         self.stations, self.witnesses = basin.plan.station_names("r01"), basin.plan.witness_names()
         self.all = [*self.stations, *self.witnesses, "relay1"]
+        self.draw = random.Random(SEED)
         self.served = []
         self.is_over = False
         self.newcomers = []
@@ -127,7 +129,7 @@ class Trial:
             assert self.losses(names) == {}
 
     def groups(self):
-        some = random.sample(self.all, len(self.all) // 3)
+        some = self.draw.sample(self.all, len(self.all) // 3)
         return [self.witnesses, self.stations, some, self.all]
 
     def swap(self):
@@ -214,7 +216,9 @@ def test_cuts_during_epochs_lose_nothing(trial):
         for group in trial.groups():
             trial.await_readings(1)
             # An epoch's syncs all fall in its first 300 ms.
-            time.sleep((PERIOD_MS - time.time() * 1000 % PERIOD_MS + random.uniform(0, 300)) / 1000)
+            time.sleep(
+                (PERIOD_MS - time.time() * 1000 % PERIOD_MS + trial.draw.uniform(0, 300)) / 1000
+            )
             trial.cut(group)
     trial.await_readings(1)
     trial.assert_that_every_node_returns_all_that_was_served()
@@ -227,8 +231,8 @@ def test_cuts_during_resharings_lose_nothing(trial):
 
     key = trial.basin.key_pem()
     for turn in range(4 * ROUNDS - 3):
-        swap, watched = trial.swap(), random.choice(["w1", "r01-s01"])
-        awaited = secret_syncs(watched) + random.choice([1, 2])
+        swap, watched = trial.swap(), trial.draw.choice(["w1", "r01-s01"])
+        awaited = secret_syncs(watched) + trial.draw.choice([1, 2])
         with ThreadPoolExecutor() as threads:
             swapped = threads.submit(swap)
             wait_for("a secret's sync", lambda a=awaited, w=watched: secret_syncs(w) >= a)

@@ -47,6 +47,10 @@ class SmallBasin(Basin):
     def latest(self, reach: str = "r01") -> dict:
         return get_json(self.url(f"/v1/reaches/{reach}/latest"))
 
+    def roster(self, server: str) -> dict:
+        """The first that this server gives. Until it is sure of the present, it may give none."""
+        return wait_for("a roster", lambda: get_json(self.url("/v1/reaches/r01/roster", server)))
+
     def first_reading(self, reach: str) -> dict:
         span = f"from={self.reach(reach).first_epoch}&to={self.latest(reach)['epoch']}"
         outcomes = get_json(self.url(f"/v1/reaches/{reach}/epochs?{span}"))

@@ -13,10 +13,10 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-import pytest
 from basincheck.rig.basin import kill_and_wait
 
 from .basin import SmallBasin
+from .system import lack
 
 CARD_SIZE = "24M"
 
@@ -37,7 +37,7 @@ class Card:
         try:
             _run("mount", "-oloop", self._image, directory)
         except subprocess.CalledProcessError as error:
-            pytest.skip(f"needs the right to mount a loop device: {error.stderr!r}")
+            lack(f"the right to mount a loop device: {error.stderr!r}")
 
     def note_what_is_durable(self) -> None:
         """A copy that the kernel's own writing has disturbed is made again."""

@@ -1,6 +1,7 @@
 """Programs, ports and patience."""
 
 import contextlib
+import itertools
 import json
 import os
 import shutil
@@ -10,20 +11,29 @@ import time
 import urllib.error
 import urllib.request
 from pathlib import Path
+from typing import NoReturn
 
 import pytest
 
 ROOT = Path(__file__).resolve().parents[2]
 BASIN = ROOT / "target" / "release" / "basin"
 PATIENCE_S = 60
+_FIRST_PORT = 10_000 + 90 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+_OWN_PORTS = itertools.cycle(range(_FIRST_PORT, _FIRST_PORT + 90))
+
+
+def lack(what: str) -> NoReturn:
+    """Skips the test, or fails it if this is CI, which must run every test."""
+    if os.environ.get("CI") == "true":
+        pytest.fail(f"needs {what}")
+    pytest.skip(f"needs {what}")
 
 
 def program(name: str) -> str:
-    """The path of a program. Without it the test is skipped, or fails if this is CI."""
+    """The path of a program."""
     path = shutil.which(name, path=f"{os.environ['PATH']}:/usr/sbin")
     if path is None:
-        give_up = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
-        give_up(f"needs {name}: see scripts/system-packages")
+        lack(f"{name}: see scripts/system-packages")
     return path
 
 
@@ -37,8 +47,13 @@ def running(*argv, **options):
 
 
 def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return probe.getsockname()[1]
+    """One of this worker's own. The kernel could give any port that it chose to somebody else."""
+
+    def probe() -> int:
+        with socket.create_server(("127.0.0.1", port := next(_OWN_PORTS))):
+            return port
+
+    return wait_for("a free port", probe)
 
 
 def wait_for(what: str, probe):

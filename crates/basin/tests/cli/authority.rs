@@ -66,7 +66,7 @@ fn the_authoritys_key_may_have_a_passphrase_or_come_from_a_pipe() {
     )));
     let refusal = rig.shell(&format!("{wrong} set b --authority new.key --delta-ms 130"));
     assert!(String::from_utf8_lossy(&refusal.stderr).contains("passphrase is wrong"));
-    assert_eq!(rig.get_json("w1", "/v1/reaches/r01/roster").unwrap()["delta_ms"], 140);
+    assert_eq!(crate::swaps::roster(&rig, "w1")["delta_ms"], 140);
 }
 
 /// Each newcomer's directory is as a `swap` leaves it that is killed while it writes the identity.
@@ -167,7 +167,7 @@ fn o6_a_swap_that_was_refused_is_not_carried_out_later() {
     rig.ok("up b --detach");
     rig.ok("retire b --reach r01");
     rig.reading_after("w1", epoch_of(&rig.reading_after("w1", 0)) + 3);
-    assert_eq!(rig.get_json("w1", "/v1/reaches/r01/roster").unwrap()["generation"], 1);
+    assert_eq!(crate::swaps::roster(&rig, "w1")["generation"], 1);
 }
 
 #[test]
@@ -214,7 +214,7 @@ fn o2_of_two_orders_with_one_number_only_one_makes_a_roster() {
     }
     let senders = ["b", "old"].map(|it| rig.basin(&format!("order send {it}.order")).spawn());
     let were_taken = senders.map(|it| it.unwrap().wait().unwrap().success());
-    let roster = rig.get_json("w1", "/v1/reaches/r01/roster").unwrap();
+    let roster = crate::swaps::roster(&rig, "w1");
     assert_eq!(were_taken, [600, 700].map(|mm| roster["tolerance_mm"] == mm));
     assert_eq!(roster["generation"], 1);
 }

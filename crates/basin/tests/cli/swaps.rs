@@ -26,8 +26,9 @@ fn told(rig: &Rig, arguments: &str) -> String {
     String::from_utf8(output.stderr).unwrap()
 }
 
-fn roster(rig: &Rig, server: &str) -> Value {
-    rig.get_json(server, "/v1/reaches/r01/roster").unwrap()
+/// The first that this server gives. Until it is sure of the present, it may give none.
+pub fn roster(rig: &Rig, server: &str) -> Value {
+    eventually("a roster", || rig.get_json(server, "/v1/reaches/r01/roster"))
 }
 
 fn keys(rig: &Rig, station: &str) -> Option<Value> {
