@@ -119,12 +119,14 @@ def test_evidence_that_cannot_be_written_is_written_once_it_can(tmp_path):
         source = sources.enter_context(ScriptedSource())
         with run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address]) as dam:
             (tmp_path / "evidence").rmdir()
+            (tmp_path / "evidence").touch()
             epoch = epoch_now() + 1
             source.send(reading(epoch, 3412), reading(epoch, 9000))
             dam.wait_until(alarm=1)
             # Or it would replay the conflict.
             sources.close()
-            (tmp_path / "evidence").mkdir()
+            (tmp_path / "evidence").unlink()
+            (tmp_path / "evidence").mkdir(exist_ok=True)
             evidence = tmp_path / "evidence" / f"r01-{epoch}.json"
             assert len(json.loads(wait_for("the evidence", evidence.read_text))) == 2
 
