@@ -5,8 +5,10 @@
 //! verified.
 
 mod archive;
+pub mod blocks;
 pub mod dates;
 mod disk;
+pub mod durable;
 mod http;
 pub mod metrics;
 mod present;
@@ -28,7 +30,7 @@ pub use http::{
 };
 
 pub use present::since_boot;
-pub use reports::{RECENT_REPORT_EPOCHS, ReportFiles};
+pub use reports::{Finding, RECENT_REPORT_EPOCHS, ReportFiles};
 pub use store::snapshot;
 pub use store::{
     Conflict, MissedRun, Pages, Store, StoreError, read_all_that_can_be, upgrade_format,

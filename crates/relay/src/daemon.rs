@@ -18,6 +18,7 @@ use tokio::task::JoinSet;
 
 use crate::budget::Budget;
 use crate::reach::{Reach, Services};
+use crate::report_gaps::copy_floods;
 use crate::{Config, RelayError, ReportRetention, follow, pins};
 
 /// A last resort: each request has a shorter limit of its own.
@@ -101,6 +102,7 @@ impl Relay {
         let runtime = basin_archive::runtime("following", self.budget.cores)
             .max_blocking_threads(self.budget.disk_threads())
             .build()?;
+        let upkeep = self.upkeep.clone();
         let result = runtime.block_on(async {
             let mut terminate = signal(SignalKind::terminate())?;
             let mut interrupt = signal(SignalKind::interrupt())?;
@@ -114,6 +116,7 @@ impl Relay {
             }
         });
         runtime.shutdown_background();
+        crate::reports::save_at_a_stop(upkeep.reaches().into_iter().map(|it| it.archive).collect());
         result
     }
 
@@ -181,11 +184,14 @@ impl Relay {
             server = server.routes(residents.routes());
             alerting.spawn(residents.watch());
         }
-        for archive in self.archives() {
-            let places = self.residents.iter().flat_map(|it| &it.reaches);
-            let stages = places.filter(|it| it.reach == archive.reach()).flat_map(|it| &it.stages);
-            let flood_stage_mm = stages.map(|it| it.level_mm).min();
-            alerting.spawn(ReportRetention::new(archive, config, flood_stage_mm).run());
+        for reach in &reaches {
+            let mut places = self.residents.iter().flat_map(|it| &it.reaches);
+            let place = places.find(|it| it.reach == reach.archive.reach()).cloned();
+            let rule = ReportRetention::new(reach.archive.clone(), config, place);
+            for peer in &config.peers {
+                alerting.spawn(copy_floods(reach.clone(), peer.clone(), rule.clone()));
+            }
+            alerting.spawn(rule.run());
         }
         Ok(server.wrap(move |router| wrap(router)).on_request(move |reach, request| {
             if let (Some(queue), Request::Wanted(epoch)) = (wanted.get(&reach), request) {

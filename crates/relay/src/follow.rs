@@ -64,7 +64,7 @@ async fn attend(reach: Arc<Reach>, source: String) {
     tokio::select! {
         () = follow(&reach, &source) => {}
         () = crate::voucher::run(&reach, &source) => {}
-        () = reports::fill_gaps(&reach, &source, RECENT_REPORT_EPOCHS) => {}
+        () = crate::report_gaps::fill(&reach, &source, RECENT_REPORT_EPOCHS) => {}
         _ = async { tokio::join!(greet(&reach, &source), mend::run(&reach, &source)) } => {}
     }
 }

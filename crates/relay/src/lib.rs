@@ -27,6 +27,7 @@ mod peers;
 mod pins;
 mod present;
 mod reach;
+mod report_gaps;
 mod report_retention;
 mod reported_events;
 mod reports;

@@ -30,7 +30,7 @@ pub async fn run(reach: Arc<Reach>, peer: String, report_epochs: u64) {
     tokio::join!(
         follow,
         mend::fill_gaps(&reach, &peer),
-        reports::fill_gaps(&reach, &peer, report_epochs)
+        crate::report_gaps::fill(&reach, &peer, report_epochs)
     );
 }
 

@@ -1,10 +1,15 @@
 //! Deleting old reports. Those of a flood stay longer, since an inquiry will ask for them.
+//!
+//! No other copy of a report exists, so a file goes early only on proof that the river was calm. Each
+//! file is judged while it is young, and the finding is saved: stages, scales and outcomes can all change
+//! or be lost before it is old. A flood's file is never judged again.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
-use basin_archive::{Archive, StoreError};
-use basin_reading::{Epoch, Outcome};
+use basin_archive::{Archive, Finding, StoreError};
+use basin_reading::{Epoch, Outcome, Roster};
+use basin_residents::Place;
 
 use crate::Config;
 
@@ -16,6 +21,8 @@ const FLOOD_MARGIN_MS: u64 = 6 * HOUR_MS;
 const FLOOD_RISE_MM: i32 = 1000;
 /// The usual level is the median of so many hours before.
 const USUAL_HOURS: u64 = 30 * 24;
+/// After a change of scale, the usual level is unknown for so many hours: a flood may fill fewer.
+const LEAST_USUAL_HOURS: usize = 7 * 24;
 
 /// The rule for one reach.
 #[derive(Clone)]
@@ -23,16 +30,31 @@ pub struct ReportRetention {
     archive: Archive,
     days: u32,
     flood_days: u32,
-    /// The lowest stage at which residents are warned, if there is one.
-    flood_stage_mm: Option<i32>,
-    /// The files that end before this epoch are known to be of floods.
-    judged_until: Epoch,
+    /// It gives the stages at which residents are warned.
+    place: Option<Place>,
+}
+
+/// What today's outcomes and stages show of the time around a file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum River {
+    InFlood,
+    Calm,
+    /// Nothing tells what a flood is on the scale of those levels.
+    OnAnotherScale,
+    /// Some outcomes are lacking.
+    Unknown,
 }
 
 impl ReportRetention {
-    pub fn new(archive: Archive, config: &Config, flood_stage_mm: Option<i32>) -> Self {
+    pub fn new(archive: Archive, config: &Config, place: Option<Place>) -> Self {
         let (days, flood_days) = (config.report_days(), config.flood_report_days());
-        Self { archive, days, flood_days, flood_stage_mm, judged_until: 0 }
+        Self { archive, days, flood_days, place }
+    }
+
+    /// The epochs whose reports are kept only if they may be of a flood.
+    pub(crate) fn epochs_of_floods_alone(&self, now: Epoch) -> Range<Epoch> {
+        let ago = |days| now.saturating_sub(self.epochs(u64::from(days) * DAY_MS));
+        ago(self.flood_days)..ago(self.days)
     }
 
     /// For how many epochs every report is kept.
@@ -61,36 +83,101 @@ impl ReportRetention {
 
     /// Age counts from the newest reading or the clock, whichever is earlier. So neither a wrong clock
     /// here nor a reading from the future deletes anything early.
-    pub fn prune(&mut self) -> Result<(), StoreError> {
+    pub fn prune(&self) -> Result<(), StoreError> {
         let Some((files, latest)) = self.archive.report_files().zip(self.archive.latest()) else {
             return Ok(());
         };
         let now = latest.epoch.min(self.archive.schedule().epoch_at(basin_archive::now_ms()));
-        let [first_kept, first_of_floods] = [self.days, self.flood_days]
-            .map(|days| now.saturating_sub(self.epochs(u64::from(days) * DAY_MS)));
-        for span in files.spans().into_iter().filter(|it| *it.end() < first_kept) {
-            let is_of_a_flood = || *span.end() < self.judged_until || self.is_near_a_flood(&span);
-            if *span.end() < first_of_floods || !is_of_a_flood() {
-                files.delete(*span.start())?;
+        let Range { start: first_of_floods, end: first_kept } = self.epochs_of_floods_alone(now);
+        let mut noted = Ok(());
+        for span in files.spans() {
+            let (first, is_old) = (*span.start(), *span.end() < first_kept);
+            let is_judged =
+                files.is(Finding::Flood, first) || !is_old && files.is(Finding::Calm, first);
+            if is_old && (*span.end() < first_of_floods || self.is_proved_calm(&span)) {
+                files.delete(first)?;
+            } else if !is_judged {
+                // A disk that is too full for a note must still be pruned.
+                noted = noted.and(match self.river_near(&span) {
+                    River::InFlood => files.note(Finding::Flood, first),
+                    River::Calm => files.note(Finding::Calm, first),
+                    River::OnAnotherScale | River::Unknown => Ok(()),
+                });
             }
         }
-        self.judged_until = first_kept;
-        Ok(())
+        noted
     }
 
-    fn is_near_a_flood(&self, span: &RangeInclusive<Epoch>) -> bool {
-        let margin = self.epochs(FLOOD_MARGIN_MS);
-        let near = self.archive.outcomes(span.start().saturating_sub(margin)..=span.end() + margin);
-        let peak_mm = near.into_iter().flatten().filter_map(Outcome::level_mm).max();
-        let unusual_mm = || Some(self.usual_mm(*span.end())?.saturating_add(FLOOD_RISE_MM));
-        peak_mm.zip(self.flood_stage_mm.or_else(unusual_mm)).is_some_and(|(peak, mm)| peak >= mm)
+    /// A file that was found calm is looked at again, in case a stage that was too high has been corrected.
+    pub(crate) fn is_proved_calm(&self, span: &RangeInclusive<Epoch>) -> bool {
+        let was = |it| self.archive.report_files().is_some_and(|files| files.is(it, *span.start()));
+        !was(Finding::Flood)
+            && match self.river_near(span) {
+                River::Calm => true,
+                River::OnAnotherScale => was(Finding::Calm),
+                River::InFlood | River::Unknown => false,
+            }
     }
 
-    fn usual_mm(&self, until: Epoch) -> Option<i32> {
-        let hourly = (0..USUAL_HOURS).filter_map(|it| until.checked_sub(self.epochs(it * HOUR_MS)));
-        let mut levels =
-            Vec::from_iter(hourly.filter_map(|it| self.archive.outcome(it)?.level_mm()));
+    fn river_near(&self, span: &RangeInclusive<Epoch>) -> River {
+        let (margin, first_epoch) = (self.epochs(FLOOD_MARGIN_MS), self.first_epoch());
+        let near = span.start().saturating_sub(margin).max(first_epoch)
+            ..=span.end().saturating_add(margin);
+        let newest = self.archive.roster_at(*near.end());
+        let is_alike = |epoch: &Epoch| {
+            let pair = self.archive.roster_at(*epoch).zip(newest.as_ref());
+            pair.is_some_and(|(roster, newest)| share_a_scale(&roster, newest))
+        };
+        let alike = near.clone().rev().take_while(is_alike).last().map(|it| it..=*near.end());
+        let flood_mm = newest.as_ref().and_then(|it| self.flood_mm(it, *span.end()));
+        let Some((alike, flood_mm)) = alike.zip(flood_mm) else { return River::OnAnotherScale };
+        let outcomes = self.archive.outcomes(alike.clone()).into_iter().flatten();
+        if outcomes.filter_map(Outcome::level_mm).any(|it| it >= flood_mm) {
+            River::InFlood
+        } else if self.archive.newest_owed(near.clone()).is_some() {
+            River::Unknown
+        } else if alike == near {
+            River::Calm
+        } else {
+            River::OnAnotherScale
+        }
+    }
+
+    fn first_epoch(&self) -> Epoch {
+        self.archive.earliest_epoch().unwrap_or(0)
+    }
+
+    /// The level from which the reach was in flood at this epoch, on this roster's scale.
+    fn flood_mm(&self, roster: &Roster, epoch: Epoch) -> Option<i32> {
+        let Some(place) = self.place.as_ref().filter(|it| !it.stages.is_empty()) else {
+            return Some(self.usual_mm(roster, epoch)?.saturating_add(FLOOD_RISE_MM));
+        };
+        let is_todays = share_a_scale(roster, &*self.archive.roster_in_force()?);
+        let lowest_mm = place.stages.iter().map(|it| it.level_mm).min();
+        lowest_mm.filter(|_| is_todays && place.datum_fault(roster).is_none())
+    }
+
+    fn usual_mm(&self, scale: &Roster, until: Epoch) -> Option<i32> {
+        let hourly = (0..USUAL_HOURS).map_while(|it| until.checked_sub(self.epochs(it * HOUR_MS)));
+        let hourly = Vec::from_iter(hourly.filter(|it| *it >= self.first_epoch()));
+        let is_alike = |epoch: &&Epoch| {
+            self.archive.roster_at(**epoch).is_some_and(|it| share_a_scale(&it, scale))
+        };
+        let alike = &hourly[..hourly.iter().take_while(is_alike).count()];
+        if alike.len() < hourly.len().min(LEAST_USUAL_HOURS)
+            || alike.iter().any(|it| self.archive.newest_owed(*it..=*it).is_some())
+        {
+            return None;
+        }
+        let level_mm = |epoch: &Epoch| self.archive.outcome(*epoch)?.level_mm();
+        let mut levels = Vec::from_iter(alike.iter().filter_map(level_mm));
         levels.sort_unstable();
         levels.get(levels.len() / 2).copied()
     }
+}
+
+/// Whether a level means the same under both rosters.
+fn share_a_scale(a: &Roster, b: &Roster) -> bool {
+    let [a, b] = [a, b].map(|it| (&it.annex.datum, it.annex.reference, it.annex.tables.is_empty()));
+    a == b
 }

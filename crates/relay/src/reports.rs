@@ -2,18 +2,17 @@
 //!
 //! Reports come ahead of their reading on every source's stream, and the relay keeps all that are genuine.
 //! So a source that leaves some out changes nothing while another is honest. What no stream has brought,
-//! as while the relay was down, it asks each source for.
+//! as while the relay was down, it asks each source for ([`crate::report_gaps`]).
 
-use std::iter::successors;
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use basin_archive::wire::{MAX_REPORT_EPOCHS_PER_ANSWER, ReportEventJson, ReportJson, ReportsJson};
-use basin_archive::{RECENT_REPORT_EPOCHS, StoreError};
+use basin_archive::wire::{ReportEventJson, ReportJson, ReportsJson};
+use basin_archive::{Archive, StoreError};
 use basin_reading::{Epoch, SignedReport, SignedVoucher};
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::timeout;
 
 use crate::ReportedEvents;
 use crate::client::{ClientError, Event};
@@ -22,7 +21,19 @@ use crate::reach::{Reach, lock};
 /// A stream's reports count only so near the present, which bounds the memory that they take.
 const LIVE_EPOCHS: u64 = 4;
 const SAVE_EVERY: Duration = Duration::from_secs(1);
-const RETRY: Duration = Duration::from_secs(5);
+
+/// Why a source's reports must be asked for again.
+#[derive(Debug, thiserror::Error)]
+pub enum Untaken {
+    #[error(transparent)]
+    Client(#[from] ClientError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Stopped(#[from] tokio::task::JoinError),
+    #[error("they are of a roster that this relay has yet to learn")]
+    UnknownRoster,
+}
 
 /// The stream's next event that is no report. The reports before it are taken.
 pub async fn next_event(
@@ -60,90 +71,75 @@ pub async fn fetch(
     reach: &Arc<Reach>,
     source: &str,
     epochs: RangeInclusive<Epoch>,
-) -> Result<(), ClientError> {
-    let path = reach.path(format!("reports?from={}&to={}", epochs.start(), epochs.end()));
+) -> Result<(), Untaken> {
+    let path = reach.path(format!("reports?from={}&to={}&raw=yes", epochs.start(), epochs.end()));
     let answer: Vec<ReportsJson> = reach.services.client.get_json(source, &path).await?;
     let is_history = epochs.end() - epochs.start() > LIVE_EPOCHS;
     let checks = &reach.services.history_checks;
     let _permit = if is_history { checks.acquire().await.ok() } else { None };
     let reach = reach.clone();
-    let record_all = move || {
-        let entry = |epoch| answer.iter().find(|it| it.outcome.epoch == epoch);
-        epochs.filter_map(entry).try_for_each(|it| record(&reach, it))
-    };
-    // The task that saves the live reports tells of a disk that fails.
-    spawn_blocking(record_all).await.ok();
+    spawn_blocking(move || record(&reach, epochs, &answer)).await?
+}
+
+fn record(
+    reach: &Reach,
+    epochs: RangeInclusive<Epoch>,
+    answer: &[ReportsJson],
+) -> Result<(), Untaken> {
+    let archive = &reach.archive;
+    for json in epochs.filter_map(|epoch| answer.iter().find(|it| it.outcome.epoch == epoch)) {
+        if let Some(signed) = json.voucher.clone().map(SignedVoucher::from)
+            && signed.voucher.reach == archive.reach()
+            && archive.keyed().is_some_and(|it| signed.verify(&it.key).is_ok())
+        {
+            // Its newcomers' reports would be dropped, and the epoch would no longer look like a gap.
+            if signed.voucher.from_epoch > reach.newest_roster().from_epoch {
+                return Err(Untaken::UnknownRoster);
+            }
+            archive.keep_voucher(signed.into())?;
+        }
+        let news = genuine_news(reach, json.outcome.epoch, &json.reports);
+        if !news.is_empty() {
+            archive.record_reports(json.outcome.epoch, &news)?;
+        }
+    }
     Ok(())
 }
 
-fn record(reach: &Reach, json: &ReportsJson) -> Result<(), StoreError> {
-    let (archive, epoch) = (&reach.archive, json.outcome.epoch);
-    if let Some(signed) = json.voucher.clone().map(SignedVoucher::from)
-        && let Some((keyed, files)) = archive.keyed().zip(archive.report_files())
-        && signed.voucher.reach == archive.reach()
-        && signed.verify(&keyed.key).is_ok()
-    {
-        files.keep_voucher(signed.into())?;
-    }
-    let news = genuine_news(reach, epoch, &json.reports);
-    if news.is_empty() { Ok(()) } else { archive.record_reports(epoch, &news) }
-}
-
-/// Asks a source, which keeps reports for so many epochs, once for each epoch that has too few here.
-/// It never returns.
-pub async fn fill_gaps(reach: &Arc<Reach>, source: &str, kept_epochs: u64) {
-    let period = Duration::from_millis(reach.archive.schedule().period_ms);
-    let mut next = 0;
-    loop {
-        let open = reach.archive.open_epoch();
-        let end = open.saturating_sub(1);
-        let Some(first_epoch) = reach.archive.earliest_epoch() else {
-            sleep(SAVE_EVERY).await;
-            continue;
-        };
-        next = next.min(end).max(first_epoch).max(open.saturating_sub(kept_epochs));
-        let reader = reach.clone();
-        let Ok(gaps) = spawn_blocking(move || first_gaps(&reader, next..end)).await else { return };
-        let Some(gaps) = gaps else {
-            next = end;
-            sleep(period.saturating_mul(RECENT_REPORT_EPOCHS as u32 / 4)).await;
-            continue;
-        };
-        next = gaps.end() + 1;
-        if let Err(error) = fetch(reach, source, gaps.clone()).await {
-            tracing::debug!(reach = %reach.archive.reach(), source, %error, "got no reports");
-            next = *gaps.start();
-            sleep(RETRY).await;
-        }
-    }
-}
-
-/// From the first of these epochs that has too few reports, to the last such that fits the same answer.
-fn first_gaps(reach: &Reach, epochs: Range<Epoch>) -> Option<RangeInclusive<Epoch>> {
-    let files = reach.archive.report_files()?;
-    let is_gap = |epoch: &Epoch| {
-        reach.archive.reports(*epoch).len() < reach.roster_at(*epoch).quorum().honest_alone()
-    };
-    let from = |epoch| Some(files.skip_full_files(epoch)).filter(|it| *it < epochs.end);
-    let first = successors(from(epochs.start), |it| from(it + 1)).find(is_gap)?;
-    Some(
-        first
-            ..=(first..epochs.end.min(first + MAX_REPORT_EPOCHS_PER_ANSWER))
-                .rfind(is_gap)
-                .unwrap_or(first),
-    )
-}
-
-/// Saves the live reports. A disk that fails is worth a warning, and never stops the readings.
+/// Saves the live reports with each reading, and syncs them for a client that waits. A disk that fails
+/// is worth a warning, and never stops the readings.
 pub async fn keep_saving(reach: Arc<Reach>) {
+    let (mut changes, mut syncs) = (reach.archive.changes(), reach.archive.report_syncs_wanted());
+    syncs.mark_changed();
     loop {
-        sleep(SAVE_EVERY).await;
+        let save = tokio::select! {
+            biased;
+            _ = syncs.changed() => Archive::sync_reports,
+            _ = timeout(SAVE_EVERY, changes.changed()) => Archive::save_reports,
+        };
         let archive = reach.archive.clone();
-        let Ok(saved) = spawn_blocking(move || archive.save_reports()).await else { return };
+        let Ok(saved) = spawn_blocking(move || save(&archive)).await else { return };
         let warning = saved.err().map(|error| format!("reports are not being kept: {error}"));
         let earlier = std::mem::replace(&mut *lock(&reach.unsaved), warning.clone());
         if let (Some(warning), None) = (warning, earlier) {
             tracing::warn!(reach = %reach.archive.reach(), "{warning}");
         }
     }
+}
+
+/// A disk that has stalled must not keep the relay from stopping, so this gives up after a few seconds.
+pub fn save_at_a_stop(archives: Vec<Archive>) {
+    const PATIENCE: Duration = Duration::from_secs(3);
+    let (done, ended) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        // All are written before any is synced, which takes longer.
+        let written = archives.iter().map(Archive::save_reports);
+        let errors =
+            written.chain(archives.iter().map(Archive::sync_reports)).filter_map(Result::err);
+        if let Some(error) = errors.reduce(|first, _| first) {
+            tracing::warn!(%error, "the newest reports were not saved");
+        }
+        done.send(()).ok();
+    });
+    ended.recv_timeout(PATIENCE).ok();
 }

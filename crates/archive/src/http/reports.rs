@@ -1,16 +1,42 @@
 //! The reports behind readings.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::header::CONTENT_TYPE;
+use basin_reading::{Epoch, SignedReport, SignedVoucher};
 use serde::Deserialize;
+use tokio::time::{sleep, timeout};
 
 use super::Api;
 use super::answer::{Answer, Cache, Params, Reach, Refusal, Span, parse_number, parse_step};
 use super::in_parts;
 use crate::wire::{MAX_REPORT_EPOCHS_PER_ANSWER, VoucherJson};
+use crate::{Archive, ReportFiles};
+
+/// A disk that stalls for longer is like one that fails: reports are then served from memory.
+const SYNC_PATIENCE: Duration = Duration::from_secs(2);
+/// A relay that has just started asks for the voucher twice a second.
+const VOUCHER_PATIENCE: Duration = Duration::from_millis(1500);
+
+/// A roster's voucher may come after its first reading. A newcomer's report waits for it, since
+/// nobody could check an answer that held one without the other.
+fn keep_provable(reports: &mut Vec<SignedReport>, voucher: Option<&SignedVoucher>) {
+    if let Some(SignedVoucher { voucher, .. }) = voucher {
+        reports.retain(|report| voucher.stations.iter().any(|(_, key)| *key == report.station));
+    }
+}
+
+async fn first_voucher(archive: &Archive, epoch: Epoch) -> Arc<SignedVoucher> {
+    loop {
+        match archive.voucher_at(epoch) {
+            Some(signed) => return signed,
+            None => sleep(VOUCHER_PATIENCE / 20).await,
+        }
+    }
+}
 
 pub async fn one(
     State(api): State<Arc<Api>>,
@@ -19,37 +45,47 @@ pub async fn one(
 ) -> Answer {
     let epoch = parse_number("the epoch", &epoch)?;
     api.require_relay()?;
-    // A roster's voucher may come after its first reading. A newcomer's report waits for it, since
-    // nobody could check an answer that held one without the other.
-    let (mut reports, voucher) = (archive.reports(epoch), archive.voucher_at(epoch));
-    if let Some(signed) = &voucher {
-        reports
-            .retain(|report| signed.voucher.stations.iter().any(|(_, key)| *key == report.station));
-    }
-    let json = archive.reports_json(epoch, &reports).filter(|it| it.outcome.bound_mm.is_some());
-    let mut json =
-        json.ok_or_else(|| Refusal::not_found("this relay keeps no reports of such a reading"))?;
+    let json_of = |reports: &[SignedReport]| {
+        let json = archive.reports_json(epoch, reports).filter(|it| it.outcome.bound_mm.is_some());
+        json.ok_or_else(|| Refusal::not_found("this relay keeps no reports of such a reading"))
+    };
+    let mut reports = archive.reports(epoch);
+    json_of(&reports)?;
+    let voucher = timeout(VOUCHER_PATIENCE, first_voucher(&archive, epoch)).await.ok();
+    keep_provable(&mut reports, voucher.as_deref());
+    timeout(SYNC_PATIENCE, archive.reports_synced()).await.ok();
+    let mut json = json_of(&reports)?;
     json.voucher = voucher.as_deref().map(VoucherJson::from);
     // A late report may still be added.
     Ok(Cache::Seconds(1).on(Json(json)))
 }
 
 #[derive(Deserialize)]
-pub struct Every {
+pub struct Choice {
     every: Option<String>,
+    /// For a relay, which checks reports by its rosters, and saves them itself: all that are held, at once.
+    raw: Option<String>,
 }
 
 pub async fn range(
     Reach(archive): Reach,
     Params(span): Params<Span>,
-    Params(Every { every }): Params<Every>,
+    Params(Choice { every, raw }): Params<Choice>,
 ) -> Answer {
     let every = parse_step("every", every.as_deref())?.unwrap_or(1);
     let epochs = span.epochs()?.step_by(every as usize).take(MAX_REPORT_EPOCHS_PER_ANSWER as usize);
+    let synced = archive.recent_report_counts();
+    if raw.is_none() {
+        timeout(SYNC_PATIENCE, archive.reports_synced()).await.ok();
+    }
     let (mut last_voucher, mut separator) = (None, "");
     let entries = epochs.filter_map(move |epoch| {
-        let mut json = archive.reports_json(epoch, &archive.reports(epoch))?;
-        let voucher = archive.voucher_at(epoch);
+        let (mut reports, voucher) = (archive.reports(epoch), archive.voucher_at(epoch));
+        if raw.is_none() {
+            reports.truncate(synced.get(&epoch).copied().unwrap_or(usize::MAX));
+            keep_provable(&mut reports, voucher.as_deref());
+        }
+        let mut json = archive.reports_json(epoch, &reports)?;
         if voucher != last_voucher {
             json.voucher = voucher.as_deref().map(VoucherJson::from);
             last_voucher = voucher;
@@ -59,4 +95,11 @@ pub async fn range(
     });
     let array = ["[".into()].into_iter().chain(entries).chain(["]".into()]);
     Ok(Cache::Never.on(([(CONTENT_TYPE, "application/json")], in_parts(array))))
+}
+
+/// The first epoch of each file of reports, so that a peer finds a year's floods with one question.
+pub async fn held(State(api): State<Arc<Api>>, Reach(archive): Reach) -> Answer {
+    api.require_relay()?;
+    let spans = archive.report_files().map(ReportFiles::spans).unwrap_or_default();
+    Ok(Cache::Never.on(Json(Vec::from_iter(spans.iter().map(|it| *it.start())))))
 }

@@ -1,21 +1,24 @@
-//! A relay's reports on disk, and the vouchers that name their authors.
+//! A relay's reports on disk.
 //!
 //! Each seat has a fixed place in each epoch: a level, a signature and a checksum, 72 bytes in all. The
 //! checksum also covers the epoch and the author's key, so an empty, torn or misplaced entry reads as no
-//! report. Nothing is synced: what a power cut loses is fetched again from whoever still has it.
+//! report. A file is synced before a client is given its newest reports, and at a stop. What else a power
+//! cut loses is fetched again from whoever still has it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::ops::RangeInclusive;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 
-use basin_reading::{Epoch, NodeKey, Roster, Signature, SignedReport, SignedVoucher};
+use basin_reading::{Epoch, NodeKey, Roster, Signature, SignedReport};
 
+use super::vouchers::Vouchers;
+use crate::blocks::write_at;
+use crate::durable::{self, PUBLIC_MODE};
 use crate::store::files::{at, list, path};
-use crate::wire::VoucherJson;
 use crate::{StoreError, lock};
 
 /// An hour at the usual period. Old reports are deleted a file at a time.
@@ -23,32 +26,49 @@ const FILE_EPOCHS: u64 = 720;
 const BODY_BYTES: usize = 4 + 64;
 const ENTRY_BYTES: usize = BODY_BYTES + 4;
 const REPORTS: &str = ".reports";
-const VOUCHER: &str = ".voucher";
 /// Reports leave so much of the disk to the readings, or a twentieth of a small disk.
 const RESERVE_BYTES: u64 = 1 << 30;
+
+/// What has been found out about a file. An empty file beside it keeps that across restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Finding {
+    /// The reach was in flood at or near that time.
+    Flood,
+    Calm,
+    /// It has been read, and each of its epochs had enough reports.
+    Whole,
+}
+
+impl Finding {
+    const ALL: [Self; 3] = [Self::Flood, Self::Calm, Self::Whole];
+
+    fn extension(self) -> &'static str {
+        match self {
+            Self::Flood => ".flood",
+            Self::Calm => ".calm",
+            Self::Whole => ".whole",
+        }
+    }
+}
 
 pub struct ReportFiles {
     dir: PathBuf,
     seats: usize,
     /// The numbers of the files that exist.
     numbers: Mutex<BTreeSet<u64>>,
-    /// By date.
-    vouchers: Mutex<BTreeMap<Epoch, Arc<SignedVoucher>>>,
+    /// Those that were written since their last sync.
+    unsynced: Mutex<BTreeSet<u64>>,
+    pub(super) vouchers: Vouchers,
     writing: Mutex<()>,
 }
 
 impl ReportFiles {
     pub(super) fn open(dir: &Path, seats: usize) -> Result<Self, StoreError> {
         fs::create_dir_all(dir).map_err(at(dir))?;
-        let voucher = |from_epoch| {
-            let text = fs::read(path(dir, from_epoch, VOUCHER)).ok()?;
-            let json: VoucherJson = serde_json::from_slice(&text).ok()?;
-            Some((from_epoch, Arc::new(json.into())))
-        };
         Ok(Self {
             numbers: BTreeSet::from_iter(list(dir, REPORTS)?).into(),
-            vouchers: BTreeMap::from_iter(list(dir, VOUCHER)?.into_iter().filter_map(voucher))
-                .into(),
+            unsynced: Mutex::default(),
+            vouchers: Vouchers::new(dir),
             writing: Mutex::default(),
             dir: dir.into(),
             seats,
@@ -85,14 +105,34 @@ impl ReportFiles {
         self.require_room().map_err(at(&self.dir))?;
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
         let file = file.map_err(at(&path))?;
-        lock(&self.numbers).insert(number);
+        if lock(&self.numbers).insert(number) {
+            // The file that was whole may have been lost.
+            self.forget(number, Finding::Whole);
+        }
+        lock(&self.unsynced).insert(number);
         let mut entries = self.entries(&file, epoch);
         for (entry, station) in entries.chunks_mut(ENTRY_BYTES).zip(&roster.stations) {
             if let Some(report) = reports.iter().find(|it| it.station == station.key) {
                 encode(epoch, report, entry);
             }
         }
-        file.write_all_at(&entries, self.offset(epoch)).map_err(at(&path))
+        write_at(&file, &entries, self.offset(epoch)).map(drop).map_err(at(&path))
+    }
+
+    pub(super) fn is_synced(&self) -> bool {
+        lock(&self.unsynced).is_empty()
+    }
+
+    /// Makes all that was written outlast a power cut.
+    pub(super) fn sync(&self) -> Result<(), StoreError> {
+        let (_writing, unsynced) = (lock(&self.writing), lock(&self.unsynced).clone());
+        for number in unsynced {
+            let path = path(&self.dir, number, REPORTS);
+            let synced = File::open(&path).and_then(|it| it.sync_data());
+            synced.and_then(|()| durable::sync_parent(&path)).map_err(at(&path))?;
+            lock(&self.unsynced).remove(&number);
+        }
+        Ok(())
     }
 
     /// A relay stops when it cannot write a reading, so reports must not be what fills its disk.
@@ -105,22 +145,38 @@ impl ReportFiles {
         Ok(())
     }
 
-    /// The first epoch, from this one on, whose file has a hole or is short. Epochs that were never written
-    /// take no blocks, so this finds the gaps in a week of reports without reading any.
-    pub fn skip_full_files(&self, mut epoch: Epoch) -> Epoch {
-        const BLOCK_BYTES: u64 = 512;
+    /// Whether that is known of the file that holds this epoch.
+    pub fn is(&self, finding: Finding, epoch: Epoch) -> bool {
+        let path = |extension| path(&self.dir, epoch / FILE_EPOCHS, extension);
         let full_bytes = FILE_EPOCHS * (self.seats * ENTRY_BYTES) as u64;
-        let file = |epoch| fs::metadata(path(&self.dir, epoch / FILE_EPOCHS, REPORTS));
-        while file(epoch).is_ok_and(|it| it.len().min(it.blocks() * BLOCK_BYTES) >= full_bytes) {
-            epoch = (epoch + 1).next_multiple_of(FILE_EPOCHS);
+        let is_full = || fs::metadata(path(REPORTS)).is_ok_and(|it| it.len() >= full_bytes);
+        path(finding.extension()).exists() && (finding != Finding::Whole || is_full())
+    }
+
+    /// Notes it durably, of the file that holds this epoch.
+    pub fn note(&self, finding: Finding, epoch: Epoch) -> Result<(), StoreError> {
+        if self.is(finding, epoch) {
+            return Ok(());
         }
-        epoch
+        self.sync()?;
+        let _writing = lock(&self.writing);
+        let path = path(&self.dir, epoch / FILE_EPOCHS, finding.extension());
+        durable::replace(&path, b"", PUBLIC_MODE).map_err(at(&path))
+    }
+
+    fn forget(&self, number: u64, finding: Finding) {
+        fs::remove_file(path(&self.dir, number, finding.extension())).ok();
+    }
+
+    /// The epochs of the file that holds this one.
+    pub fn span_of(epoch: Epoch) -> RangeInclusive<Epoch> {
+        let first = epoch - epoch % FILE_EPOCHS;
+        first..=first.saturating_add(FILE_EPOCHS - 1)
     }
 
     /// The epochs of each file, oldest first.
     pub fn spans(&self) -> Vec<RangeInclusive<Epoch>> {
-        let firsts = Vec::from_iter(lock(&self.numbers).iter().map(|it| it * FILE_EPOCHS));
-        firsts.into_iter().map(|first| first..=first + FILE_EPOCHS - 1).collect()
+        lock(&self.numbers).iter().map(|it| Self::span_of(it.saturating_mul(FILE_EPOCHS))).collect()
     }
 
     /// Deletes the file that holds this epoch.
@@ -128,23 +184,10 @@ impl ReportFiles {
         let (_writing, number) = (lock(&self.writing), epoch / FILE_EPOCHS);
         let path = path(&self.dir, number, REPORTS);
         lock(&self.numbers).remove(&number);
-        fs::remove_file(&path).map_err(at(&path))
-    }
-
-    /// Keeps a verified voucher for good, unless it has one of that date which is as new.
-    pub fn keep_voucher(&self, signed: Arc<SignedVoucher>) -> Result<(), StoreError> {
-        let (_writing, from_epoch) = (lock(&self.writing), signed.voucher.from_epoch);
-        if self.voucher_at(from_epoch).is_none_or(|it| signed.voucher.replaces(&it.voucher)) {
-            let path = path(&self.dir, from_epoch, VOUCHER);
-            let json = serde_json::json!(VoucherJson::from(&*signed));
-            fs::write(&path, json.to_string()).map_err(at(&path))?;
-            lock(&self.vouchers).insert(from_epoch, signed);
-        }
+        lock(&self.unsynced).remove(&number);
+        fs::remove_file(&path).map_err(at(&path))?;
+        Finding::ALL.into_iter().for_each(|finding| self.forget(number, finding));
         Ok(())
-    }
-
-    pub(super) fn voucher_at(&self, epoch: Epoch) -> Option<Arc<SignedVoucher>> {
-        lock(&self.vouchers).range(..=epoch).next_back().map(|(_, it)| it.clone())
     }
 }
 

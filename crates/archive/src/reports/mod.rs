@@ -3,6 +3,7 @@
 //! A witness holds those of the last few epochs, in memory. A relay also keeps them in files.
 
 mod files;
+mod vouchers;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -11,7 +12,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use basin_reading::{Epoch, Member, Outcome, Roster, SignedReport, SignedVoucher, bound_mm};
 use tokio::sync::watch;
 
-pub use self::files::ReportFiles;
+pub use self::files::{Finding, ReportFiles};
 use crate::wire::{OutcomeJson, ReportEventJson, ReportJson, ReportsJson};
 use crate::{Archive, StoreError, lock};
 
@@ -24,6 +25,10 @@ pub(crate) struct Reports {
     files: OnceLock<ReportFiles>,
     /// Apart from the archive's other changes, which wake every subscriber.
     arrivals: watch::Sender<()>,
+    /// Counts the clients that have waited for a sync.
+    syncs_wanted: watch::Sender<u64>,
+    /// How many of them a sync has been tried for.
+    syncs_tried: watch::Sender<u64>,
 }
 
 #[derive(Default)]
@@ -83,8 +88,47 @@ impl Archive {
             self.write_reports(epoch, &reports)?;
             lock(recent).entry(epoch).and_modify(|it| it.saved = reports.len());
         }
-        let voucher = self.report_files().zip(self.voucher());
-        voucher.map_or(Ok(()), |(files, voucher)| files.keep_voucher(voucher))
+        self.voucher().map_or(Ok(()), |voucher| self.keep_voucher(voucher))
+    }
+
+    /// Saves the reports so that they outlast a power cut too.
+    pub fn sync_reports(&self) -> Result<(), StoreError> {
+        let wanted = *self.held_reports().syncs_wanted.borrow();
+        let saved = self.save_reports();
+        let synced = self.report_files().map_or(Ok(()), ReportFiles::sync);
+        self.held_reports().syncs_tried.send_modify(|tried| *tried = wanted.max(*tried));
+        saved.and(synced)
+    }
+
+    /// Signals that a client waits for [`Archive::sync_reports`].
+    pub fn report_syncs_wanted(&self) -> watch::Receiver<u64> {
+        self.held_reports().syncs_wanted.subscribe()
+    }
+
+    /// Returns once the reports that it holds now are durable, or the disk has refused them.
+    pub(crate) async fn reports_synced(&self) {
+        let (held, mut turn) = (self.held_reports(), 0);
+        let is_saved = lock(&held.recent).values().all(|it| it.saved == it.reports.len());
+        if self.report_files().is_none_or(|files| is_saved && files.is_synced()) {
+            return;
+        }
+        held.syncs_wanted.send_modify(|wanted| {
+            *wanted += 1;
+            turn = *wanted;
+        });
+        held.syncs_tried.subscribe().wait_for(|tried| *tried >= turn).await.ok();
+    }
+
+    /// How many reports it holds of each of the newest epochs.
+    pub(crate) fn recent_report_counts(&self) -> BTreeMap<Epoch, usize> {
+        let recent = lock(&self.held_reports().recent);
+        recent.iter().map(|(epoch, it)| (*epoch, it.reports.len())).collect()
+    }
+
+    /// Keeps a verified voucher beside the reports, for good.
+    pub fn keep_voucher(&self, signed: Arc<SignedVoucher>) -> Result<(), StoreError> {
+        let place = self.report_files().zip(self.keyed());
+        place.map_or(Ok(()), |(files, keyed)| files.vouchers.keep(&keyed.key, signed))
     }
 
     fn write_reports(&self, epoch: Epoch, reports: &[SignedReport]) -> Result<(), StoreError> {
@@ -124,9 +168,9 @@ impl Archive {
     }
 
     /// The newest voucher that it holds among those dated at or before the epoch.
-    pub(crate) fn voucher_at(&self, epoch: Epoch) -> Option<Arc<SignedVoucher>> {
+    pub fn voucher_at(&self, epoch: Epoch) -> Option<Arc<SignedVoucher>> {
         let newest = self.voucher().filter(|it| it.voucher.from_epoch <= epoch);
-        newest.or_else(|| self.report_files()?.voucher_at(epoch))
+        newest.or_else(|| self.report_files()?.vouchers.at(&self.keyed()?.key, epoch))
     }
 }
 

@@ -9,9 +9,9 @@ use std::path::{Path, PathBuf};
 use rustix::io::Errno;
 
 use super::StoreError;
+use crate::blocks::BLOCK_BYTES;
+pub use crate::durable::sync_parent;
 
-/// The least that the system reads of a file.
-const BLOCK_BYTES: usize = 4096;
 const VERSION_PREFIX: &str = "v2-";
 /// The same contents, but that no page lists undecided epochs, which that version would take for missed.
 const EARLIER_PREFIX: &str = "v1-";
@@ -101,11 +101,6 @@ pub fn write_again(path: &Path) -> io::Result<()> {
     let file = File::options().write(true).open(path)?;
     blocks.iter().try_for_each(|(at, block)| file.write_all_at(block, *at))?;
     file.sync_data()
-}
-
-/// Makes a name durable.
-pub fn sync_parent(path: &Path) -> io::Result<()> {
-    File::open(parent(path))?.sync_all()
 }
 
 fn parent(path: &Path) -> &Path {

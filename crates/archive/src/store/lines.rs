@@ -3,7 +3,7 @@
 //! torn write left spoils no other record.
 
 use std::fs::OpenOptions;
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use base64::Engine;
@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 
 use super::files;
 
-/// Returns once the records are durable.
+/// Returns once the records are durable. A file has one writer at a time.
 pub fn append(path: &Path, records: &[(Epoch, impl Serialize)]) -> io::Result<()> {
     let mut text = String::from("\n");
     for (epoch, record) in records {
@@ -22,12 +22,13 @@ pub fn append(path: &Path, records: &[(Epoch, impl Serialize)]) -> io::Result<()
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         text += &format!("{epoch} {}\n", BASE64.encode(bytes));
     }
-    let mut file = OpenOptions::new().append(true).create(true).open(path)?;
-    if file.metadata()?.len() == 0 {
+    let file = OpenOptions::new().read(true).write(true).create(true).truncate(false).open(path)?;
+    let end = file.metadata()?.len();
+    if end == 0 {
         // The name first: a file that holds anything is taken to have a durable one.
         files::sync_parent(path)?;
     }
-    file.write_all(text.as_bytes())?;
+    crate::blocks::write_at(&file, text.as_bytes(), end)?;
     file.sync_data()
 }
 

@@ -16,6 +16,7 @@ use std::path::{Path, PathBuf};
 use basin_reading::{Epoch, Outcome, ReachId, Signature};
 
 use super::files;
+use crate::blocks::write_at;
 
 const BODY_BYTES: usize = 1 + 4 + 64;
 const SLOT_BYTES: usize = BODY_BYTES + 4;
@@ -58,13 +59,18 @@ impl Segment {
     /// Opens the file for writing, at its full length. Real zeros are written, so that syncing a
     /// slot later changes no metadata and need not wait for the file system's journal.
     pub fn allocate(&self) -> io::Result<File> {
-        let file = OpenOptions::new().write(true).create(true).truncate(false).open(&self.path)?;
+        let file = OpenOptions::new()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(&self.path)?;
         let missing = file.metadata()?.len()..SECTORS * SECTOR_BYTES;
         if !missing.is_empty() {
             // The name first: a file of full length is taken to have a durable one.
             files::sync_parent(&self.path)?;
             for offset in missing.step_by(PAGE_BYTES) {
-                file.write_all_at(&[0; PAGE_BYTES], offset)?;
+                write_at(&file, &[0; PAGE_BYTES], offset)?;
             }
             file.sync_all()?;
         }
@@ -80,7 +86,7 @@ impl Segment {
                 bytes.resize((offset_of(*epoch) - start) as usize, 0);
                 bytes.extend(self.encode(*epoch, outcome));
             }
-            file.write_all_at(&bytes, start)?;
+            write_at(&file, &bytes, start)?;
         }
         Ok(file)
     }
@@ -97,7 +103,7 @@ impl Segment {
     pub fn clear(&self, epochs: &[Epoch]) -> io::Result<()> {
         let file = self.allocate()?;
         for epoch in epochs {
-            file.write_all_at(&[0; SLOT_BYTES], offset_of(*epoch))?;
+            write_at(&file, &[0; SLOT_BYTES], offset_of(*epoch))?;
         }
         file.sync_data()
     }

@@ -4,12 +4,12 @@
 //! only files that were already durable, and every record is still checked when it is read.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use super::StoreError;
 use super::files::{at, write_again};
 use super::runs::Runs;
+use crate::blocks::write_at;
 
 pub struct Summary {
     path: PathBuf,
@@ -62,8 +62,9 @@ impl Summary {
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         // In place, since a power cut could leave a truncated file empty. All reaches fill their files in
         // the same epoch, so the next start would then read the history of all.
-        let file = File::options().write(true).create(true).truncate(false).open(&self.path);
-        let write = |file: File| file.write_all_at(&bytes, 0).and(file.set_len(bytes.len() as u64));
+        let file =
+            File::options().read(true).write(true).create(true).truncate(false).open(&self.path);
+        let write = |file: File| write_at(&file, &bytes, 0).and(file.set_len(bytes.len() as u64));
         if let Err(error) = file.and_then(write) {
             tracing::warn!(path = %self.path.display(), %error, "the next start will be slower");
         }

@@ -63,10 +63,10 @@ impl Relays {
         stream::iter(epochs.step_by(length as usize)).map(batch).buffered(BATCHES_AT_ONCE)
     }
 
-    /// Asks one relay after another, until it has every epoch.
+    /// Asks one relay after another, until it has every station's report of every epoch.
     async fn batch(&self, epochs: Range<Epoch>, every: u64) -> Result<Batch> {
         let (checker, Range { start, end }) = (self.checker, epochs.clone());
-        let query = format!("from={start}&to={}&every={every}", end - 1);
+        let query = format!("from={start}&to={}&every={every}&raw=yes", end - 1);
         let path = format!("/v1/reaches/{}/reports?{query}", checker.reach);
         let mut lacking = BTreeSet::from_iter(epochs.step_by(every as usize));
         let (mut found, mut unproved, mut failures) = (BTreeMap::new(), 0, Vec::new());
@@ -78,14 +78,28 @@ impl Relays {
             let answer = answer.map_err(|error| failures.push(format!("{address}: {error}")));
             let check = move || checker.keep_genuine(answer.unwrap_or_default());
             let (genuine, left_out) = tokio::task::spawn_blocking(check).await?;
-            let news = genuine.into_iter().filter(|it| lacking.remove(&it.outcome.epoch));
-            found.extend(news.map(|it| (it.outcome.epoch, it)));
-            unproved += left_out;
+            for json in genuine {
+                let epoch = json.outcome.epoch;
+                if lacking.contains(&epoch) {
+                    let pooled = checker.pool(found.remove(&epoch), json);
+                    if voucher_of(&pooled)
+                        .is_some_and(|it| it.stations.len() == pooled.reports.len())
+                    {
+                        lacking.remove(&epoch);
+                    }
+                    found.insert(epoch, pooled);
+                }
+            }
+            unproved = left_out.max(unproved);
         }
         let is_answered = failures.len() < self.addresses.len();
         ensure!(is_answered, "the list stops before epoch {start}: {}", failures.join("; "));
         Ok(Batch { epochs: found.into_values().collect(), end, unproved })
     }
+}
+
+fn voucher_of(json: &ReportsJson) -> Option<Voucher> {
+    json.voucher.clone().map(|it| SignedVoucher::from(it).voucher)
 }
 
 #[derive(Clone, Copy)]
@@ -111,6 +125,24 @@ impl Checker {
         });
         let dropped = claimed - count(&answer);
         (answer, dropped)
+    }
+
+    /// Joins two relays' genuine reports of one epoch, under the newer of their vouchers.
+    fn pool(&self, earlier: Option<ReportsJson>, json: ReportsJson) -> ReportsJson {
+        let Some(earlier) = earlier.filter(|it| *it != json) else { return json };
+        let mut both = [json, earlier];
+        both.sort_by_key(|it| voucher_of(it).map(|it| (it.from_epoch, it.generation)));
+        let [older, mut pooled] = both;
+        pooled.reports.extend(older.reports);
+        if older.outcome.signed_reading().is_some() {
+            pooled.outcome = older.outcome;
+        }
+        if let Some(voucher) = voucher_of(&pooled) {
+            self.check(&mut pooled, &voucher);
+            let seat = |name: &str| voucher.stations.iter().position(|it| it.0 == name);
+            pooled.reports.sort_by_key(|it| seat(&it.station));
+        }
+        pooled
     }
 
     /// Drops the false reports of one epoch, and returns whether anything is left to show.

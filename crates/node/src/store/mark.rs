@@ -9,9 +9,10 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
+use basin_archive::blocks::write_at;
 use tracing::warn;
 
 use crate::files::{self, PUBLIC_MODE};
@@ -58,14 +59,19 @@ impl MarkFile {
             Some(file) => file,
             None => {
                 let mut options = OpenOptions::new();
-                let file = options.write(true).create(true).mode(PUBLIC_MODE).open(&self.path)?;
+                let file = options
+                    .read(true)
+                    .write(true)
+                    .create(true)
+                    .mode(PUBLIC_MODE)
+                    .open(&self.path)?;
                 files::sync_parent(&self.path)?;
                 file
             }
         };
         self.is_synced = false;
         let bytes = [&[length], mark, &crc32fast::hash(mark).to_le_bytes()].concat();
-        self.file.insert(file).write_all_at(&bytes, 0)
+        write_at(self.file.insert(file), &bytes, 0).map(drop)
     }
 
     pub fn sync(&mut self) {

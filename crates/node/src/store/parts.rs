@@ -13,9 +13,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{File, OpenOptions};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
+use basin_archive::blocks::write_at;
 use basin_protocol::machine::Label;
 use tracing::warn;
 use zeroize::Zeroizing;
@@ -63,7 +64,7 @@ impl Parts {
         }
         // The last process may have failed to sync the file, so all of it is written again.
         let file = parts.file()?;
-        file.write_all_at(&sound, 0)?;
+        write_at(&file, &sound, 0)?;
         file.sync_data()?;
         Ok((parts, saved))
     }
@@ -87,7 +88,7 @@ impl Parts {
         for (label, value) in std::mem::take(&mut self.unwritten) {
             let bytes = encode(&label, &value);
             let sectors = self.first_free(bytes.len() / SECTOR_BYTES);
-            file.write_all_at(&bytes, (sectors.start * SECTOR_BYTES) as u64)?;
+            write_at(&file, &bytes, (sectors.start * SECTOR_BYTES) as u64)?;
             self.held.insert(label, sectors);
         }
         file.sync_data()
@@ -101,7 +102,7 @@ impl Parts {
         let file = self.file()?;
         for sectors in self.unwiped.drain(..) {
             let zeros = vec![0; sectors.len() * SECTOR_BYTES];
-            file.write_all_at(&zeros, (sectors.start * SECTOR_BYTES) as u64)?;
+            write_at(&file, &zeros, (sectors.start * SECTOR_BYTES) as u64)?;
         }
         file.sync_data()
     }
@@ -121,7 +122,8 @@ impl Parts {
     /// A witness has thousands of these files, and so keeps none open.
     fn file(&self) -> io::Result<File> {
         let mut options = OpenOptions::new();
-        let file = options.write(true).create(true).mode(PRIVATE_MODE).open(&self.path)?;
+        let file =
+            options.read(true).write(true).create(true).mode(PRIVATE_MODE).open(&self.path)?;
         if file.metadata()?.len() == 0 {
             // The name first: a file that holds anything is taken to have a durable one.
             files::sync_parent(&self.path)?;

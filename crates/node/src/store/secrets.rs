@@ -11,10 +11,10 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use basin_archive::blocks::write_at;
 use basin_protocol::machine::Label;
 use tracing::warn;
 use zeroize::Zeroizing;
@@ -87,14 +87,14 @@ fn decode(contents: &[u8]) -> Result<Option<&[u8]>> {
 }
 
 fn open_if_present(path: &Path) -> io::Result<Option<File>> {
-    match OpenOptions::new().write(true).open(path) {
+    match OpenOptions::new().read(true).write(true).open(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         other => other.map(Some),
     }
 }
 
 fn wipe(file: &File) -> io::Result<()> {
-    file.write_all_at(&vec![0; file.metadata()?.len() as usize], 0)?;
+    write_at(file, &vec![0; file.metadata()?.len() as usize], 0)?;
     file.sync_data()
 }
 

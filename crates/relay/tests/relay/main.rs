@@ -10,6 +10,7 @@ mod doctored;
 mod floods;
 mod following;
 mod history;
+mod kept_reports;
 mod nginx;
 mod panel;
 mod peers;

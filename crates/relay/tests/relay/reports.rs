@@ -8,9 +8,10 @@ use basin_protocol::roster::Change;
 use basin_reading::{Epoch, Member, Report, Schedule, SignedReport};
 use basin_relay::{ReportRetention, ReportedEvents};
 
+use crate::kept_reports::place;
 use crate::rig::{Group, Node, PATIENCE, Rig, RunningRelay, babbler, client, eventually, identity};
 
-fn reports(
+pub fn reports(
     rig: &Rig,
     epoch: Epoch,
     stations: RangeInclusive<u8>,
@@ -22,15 +23,15 @@ fn reports(
 }
 
 /// Fourteen gauges at 1,450 mm, thirteen at 1,000, and three dead.
-fn doubtful(rig: &Rig, epoch: Epoch) -> Vec<SignedReport> {
+pub fn doubtful(rig: &Rig, epoch: Epoch) -> Vec<SignedReport> {
     [reports(rig, epoch, 1..=14, 1450), reports(rig, epoch, 15..=27, 1000)].concat()
 }
 
-async fn served(relay: &RunningRelay, epoch: Epoch) -> Option<ReportsJson> {
+pub async fn served(relay: &RunningRelay, epoch: Epoch) -> Option<ReportsJson> {
     client().get_json(&relay.http, &format!("/v1/reaches/r07/epochs/{epoch}/reports")).await.ok()
 }
 
-async fn until_holding(relay: &RunningRelay, epoch: Epoch, count: usize) {
+pub async fn until_holding(relay: &RunningRelay, epoch: Epoch, count: usize) {
     eventually("the reports arrive", async || relay.archive.reports(epoch).len() == count).await;
 }
 
@@ -126,6 +127,9 @@ async fn a_newcomers_report_is_served_only_with_a_voucher_that_proves_it() {
         .await;
         let json = served(&relay, epoch).await.unwrap();
         assert!(json.reports.iter().all(|it| it.check(&signed.voucher, epoch).is_ok()));
+        let path = format!("/v1/reaches/r07/reports?from={epoch}&to={epoch}");
+        let listed: Vec<ReportsJson> = client().get_json(&relay.http, &path).await.unwrap();
+        assert_eq!(listed, std::slice::from_ref(&json));
         assert_eq!((json.reports.len(), json.voucher), (count, Some((&*signed).into())));
     }
 }
@@ -166,9 +170,10 @@ async fn a_stream_that_floods_with_reports_is_ended() {
 }
 
 /// An archive that keeps reports in the rig's directory.
-fn keeper(rig: &Rig) -> Node {
+pub fn keeper(rig: &Rig) -> Node {
     let node = Node::new(1, rig.group.schedule);
     node.learn(&rig.rosters);
+    node.archive.expect_key(rig.first_epoch);
     node.archive.keep_reports_in(&rig.config.data_dir, 30).unwrap();
     node
 }
@@ -204,7 +209,8 @@ fn reports_go_after_a_week_and_those_of_a_flood_after_their_own_time() {
         for epoch in ages.map(|days| now - days * DAY) {
             node.archive.record_reports(epoch, &doubtful(&rig, epoch)).unwrap();
         }
-        let mut retention = ReportRetention::new(node.archive.clone(), &rig.config, flood_stage_mm);
+        let place = flood_stage_mm.map(|it| place(it, None));
+        let retention = ReportRetention::new(node.archive.clone(), &rig.config, place);
         for _ in 0..2 {
             retention.prune().unwrap();
             let reopened = keeper(&rig).archive;

@@ -1,0 +1,143 @@
+//! Asking sources for the reports, and the old vouchers, that no stream has brought.
+
+use std::collections::BTreeSet;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::time::Duration;
+
+use basin_archive::wire::MAX_REPORT_EPOCHS_PER_ANSWER;
+use basin_archive::{Finding, RECENT_REPORT_EPOCHS, ReportFiles};
+use basin_reading::Epoch;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use crate::ReportRetention;
+use crate::reach::Reach;
+use crate::reports::{Untaken, fetch};
+
+const LOOK_FOR_THE_KEY_EVERY: Duration = Duration::from_millis(200);
+const RETRY: Duration = Duration::from_secs(5);
+const LIST_EVERY: Duration = Duration::from_secs(600);
+
+/// Asks a source, which keeps reports for so many epochs, once for each epoch that lacks some here.
+/// It never returns.
+pub async fn fill(reach: &Arc<Reach>, source: &str, kept_epochs: u64) {
+    let period = Duration::from_millis(reach.archive.schedule().period_ms);
+    let (mut next, mut known) = (0, reach.newest_roster());
+    // The last run may have ended while the reports of an epoch were coming.
+    let (stopped, started) = (reach.archive.newest(0..=Epoch::MAX), reach.archive.open_epoch());
+    let mut doubted = stopped.map_or(0..0, |it| it..started.min(it.saturating_add(2)) + 1);
+    loop {
+        let open = reach.archive.open_epoch();
+        let end = open.saturating_sub(1);
+        let Some(first_epoch) = reach.archive.earliest_epoch() else {
+            sleep(LOOK_FOR_THE_KEY_EVERY).await;
+            continue;
+        };
+        if known.scope != reach.newest_roster().scope {
+            // Until now the reports of these rosters' newcomers were dropped.
+            let rosters = reach.known_rosters();
+            let news = known.position().lacking(rosters.since(0), |it| it);
+            let since = news.first().map_or(open, |it| it.from_epoch);
+            doubted = if next < doubted.end { since.min(doubted.start) } else { since }..open + 1;
+            (next, known) = (next.min(since), rosters.newest().clone());
+        }
+        next = next.min(end).max(first_epoch).max(open.saturating_sub(kept_epochs));
+        match fill_first_gaps(reach, source, next..end, doubted.clone()).await {
+            Ok(Some(after)) => next = after,
+            Ok(None) => {
+                next = end;
+                sleep(period.saturating_mul(RECENT_REPORT_EPOCHS as u32 / 4)).await;
+            }
+            Err(why) => rest(reach, source, &why).await,
+        }
+    }
+}
+
+/// Copies a peer's reports that are too old for [`fill`], unless the rule would delete them here.
+/// It never returns.
+pub async fn copy_floods(reach: Arc<Reach>, peer: String, rule: ReportRetention) {
+    let mut done = BTreeSet::new();
+    while reach.archive.keyed().is_none() {
+        sleep(LOOK_FOR_THE_KEY_EVERY).await;
+    }
+    loop {
+        match copy_listed(&reach, &peer, &rule, &mut done).await {
+            Ok(()) => sleep(LIST_EVERY).await,
+            Err(why) => rest(&reach, &peer, &why).await,
+        }
+    }
+}
+
+async fn copy_listed(
+    reach: &Arc<Reach>,
+    peer: &str,
+    rule: &ReportRetention,
+    done: &mut BTreeSet<Epoch>,
+) -> Result<(), Untaken> {
+    let client = &reach.services.client;
+    let listed: Vec<Epoch> = client.get_json(peer, &reach.path("reports/held")).await?;
+    let old = rule.epochs_of_floods_alone(reach.archive.open_epoch());
+    for span in listed.into_iter().map(ReportFiles::span_of) {
+        let (first, end, rule) = (*span.start(), span.end().saturating_add(1), rule.clone());
+        if end <= old.start || old.end <= first || done.contains(&first) {
+            continue;
+        }
+        let is_calm = spawn_blocking(move || rule.is_proved_calm(&span)).await?;
+        let mut next = (!is_calm).then_some(first);
+        while let Some(from) = next {
+            next = fill_first_gaps(reach, peer, from..end, 0..0).await?;
+        }
+        done.insert(first);
+    }
+    Ok(())
+}
+
+async fn rest(reach: &Reach, source: &str, why: &Untaken) {
+    tracing::debug!(reach = %reach.archive.reach(), source, %why, "got no reports");
+    sleep(RETRY).await;
+}
+
+/// Asks one question, if these epochs have a gap. Returns the epoch after those that it asked for.
+async fn fill_first_gaps(
+    reach: &Arc<Reach>,
+    source: &str,
+    epochs: Range<Epoch>,
+    doubted: Range<Epoch>,
+) -> Result<Option<Epoch>, Untaken> {
+    let reader = reach.clone();
+    let gaps = spawn_blocking(move || first_gaps(&reader, epochs, &doubted)).await?;
+    let Some(gaps) = gaps else { return Ok(None) };
+    fetch(reach, source, gaps.clone()).await.map(|()| Some(gaps.end() + 1))
+}
+
+/// From the first of these epochs that is a gap, to the last such that fits the same answer. A gap has
+/// too few reports, or no voucher of its own roster. An epoch in doubt needs the report of every seat.
+fn first_gaps(
+    reach: &Reach,
+    epochs: Range<Epoch>,
+    doubted: &Range<Epoch>,
+) -> Option<RangeInclusive<Epoch>> {
+    let (archive, files) = (&reach.archive, reach.archive.report_files()?);
+    let is_gap = |epoch: Epoch, is_whole: bool| {
+        let (roster, held) = (reach.roster_at(epoch), || archive.reports(epoch).len());
+        archive.voucher_at(epoch).is_none_or(|it| it.voucher.roster != roster.scope.0)
+            || doubted.contains(&epoch) && held() < roster.stations.len()
+            || !is_whole && held() < roster.quorum().honest_alone()
+    };
+    let mut from = epochs.start;
+    while from < epochs.end {
+        let (file, is_whole) = (ReportFiles::span_of(from), files.is(Finding::Whole, from));
+        let looked_at = from..=(epochs.end - 1).min(*file.end());
+        if let Some(first) = looked_at.clone().find(|it| is_gap(*it, is_whole)) {
+            let mut fitting = first..epochs.end.min(first + MAX_REPORT_EPOCHS_PER_ANSWER);
+            return Some(first..=fitting.rfind(|it| is_gap(*it, false)).unwrap_or(first));
+        }
+        if looked_at == file {
+            // Without the note, the next start reads the file again.
+            files.note(Finding::Whole, from).ok();
+        }
+        from = looked_at.end() + 1;
+    }
+    None
+}

@@ -1,0 +1,199 @@
+//! Reports have no other copy than the relays', so a relay deletes them only on proof, and gets back
+//! whatever a peer still has.
+
+use std::fs;
+use std::path::PathBuf;
+
+use basin_archive::{Keyed, ReportFiles};
+use basin_protocol::roster::Change;
+use basin_reading::{Epoch, Member, Schedule};
+use basin_relay::ReportRetention;
+use basin_residents::Place;
+
+use crate::reports::{doubtful, keeper, reports, served, until_holding};
+use crate::rig::{Group, Node, REACH, Rig, eventually, identity};
+
+const DAY: u64 = 1440;
+
+/// The example's settings, with one stage.
+pub fn place(stage_mm: i32, datum: Option<&str>) -> Place {
+    let example = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/residents.toml");
+    let config =
+        basin_residents::Config::load(example.as_ref(), &[REACH].into_iter().collect::<Vec<_>>());
+    let mut place = config.unwrap().reaches.into_iter().find(|it| it.reach == REACH).unwrap();
+    place.stages.truncate(1);
+    place.stages[0].level_mm = stage_mm;
+    Place { datum: datum.map(|it| it.to_owned().try_into().unwrap()), ..place }
+}
+
+fn by_the_minute(days: u64) -> Rig {
+    Rig::new(Group::on(Schedule { period_ms: 60_000, phase_ms: 0 }), days * DAY)
+}
+
+/// A relay's archive of twelve days. It has the reports of a flood ten days ago, and of a calm day since.
+struct Flooded {
+    rig: Rig,
+    node: Node,
+    epochs: [Epoch; 2],
+}
+
+impl Flooded {
+    fn new(knows_the_crest: bool) -> Self {
+        let rig = by_the_minute(12);
+        let (node, now) = (keeper(&rig), rig.group.now());
+        let epochs @ [crest, _] = [now - 10 * DAY, now - 8 * DAY];
+        let (key, first_epoch) = (rig.group.key(), rig.first_epoch);
+        node.archive.publish_key(Keyed { key, first_epoch, proof: "proof".into() });
+        let [(_, high), (_, low)] = [5000, 1000].map(|it| rig.group.reading_of(crest, it));
+        let known = (first_epoch..now).filter(|it| knows_the_crest || *it != crest);
+        node.record(&Vec::from_iter(known.map(|it| (it, if it == crest { high } else { low }))));
+        for epoch in epochs {
+            node.archive.record_reports(epoch, &doubtful(&rig, epoch)).unwrap();
+        }
+        Self { rig, node, epochs }
+    }
+
+    /// Whether the flood's reports are left, and the calm day's.
+    fn prune(&mut self, days: u32, place: Place) -> [bool; 2] {
+        self.rig.config.report_days = Some(days);
+        let archive = &self.node.archive;
+        ReportRetention::new(archive.clone(), &self.rig.config, Some(place)).prune().unwrap();
+        self.epochs.map(|it| !archive.reports(it).is_empty())
+    }
+}
+
+#[test]
+fn a_floods_reports_outlast_a_new_datum_and_a_mistyped_stage() {
+    for later in [place(303_000, Some("NAVD88")), place(30_000, None)] {
+        let mut relay = Flooded::new(true);
+        assert_eq!(relay.prune(20, place(3000, None)), [true, true]);
+        assert_eq!(relay.prune(7, later), [true, false]);
+    }
+}
+
+#[test]
+fn a_stage_that_is_corrected_in_time_saves_a_floods_reports() {
+    let mut relay = Flooded::new(true);
+    assert_eq!(relay.prune(20, place(30_000, None)), [true, true]);
+    assert_eq!(relay.prune(7, place(3000, None)), [true, false]);
+}
+
+#[test]
+fn reports_stay_while_the_relay_cannot_tell_whether_they_are_of_a_flood() {
+    assert_eq!(Flooded::new(true).prune(7, place(303_000, Some("NAVD88"))), [true, true]);
+    assert_eq!(Flooded::new(false).prune(7, place(3000, None)), [true, false]);
+}
+
+/// A peer that holds the reports of these epochs, and every voucher.
+fn peer_with(rig: &mut Rig, epochs: &[Epoch]) -> Node {
+    let mut peer = Node::new(1, rig.group.schedule);
+    let (key, first_epoch) = (rig.group.key(), rig.first_epoch);
+    peer.learn(&rig.rosters);
+    peer.archive.publish_key(Keyed { key, first_epoch, proof: "proof".into() });
+    peer.archive.keep_reports_in(&rig.config.data_dir.with_file_name("peer"), 30).unwrap();
+    for roster in rig.rosters.since(0) {
+        peer.archive.keep_voucher(rig.group.vouch_for(roster)).unwrap();
+    }
+    for &epoch in epochs {
+        let all = [1..=30, 77..=77].map(|stations| reports(rig, epoch, stations, 1000)).concat();
+        peer.archive.record_reports(epoch, &all).unwrap();
+    }
+    peer.serve_with(basin_archive::Limits::node(1), basin_archive::Server::for_relay);
+    rig.config.peers = vec![peer.member.http.clone()];
+    peer
+}
+
+fn swap_at(rig: &mut Rig, epoch: Epoch) {
+    let leaver = rig.rosters.charter().stations[0].clone();
+    let incoming = Member { name: "new".into(), key: identity(77).key(), ..Member::clone(&leaver) };
+    rig.amend(epoch, Change::SwapStation { outgoing: leaver.key, incoming });
+}
+
+fn file(rig: &Rig, number: u64, extension: &str) -> PathBuf {
+    let dir = rig.config.data_dir.join("r07/reports");
+    fs::create_dir_all(&dir).unwrap();
+    dir.join(format!("v2-{number:010}.{extension}"))
+}
+
+#[tokio::test]
+async fn an_emptied_relay_copies_the_reports_of_an_old_flood() {
+    let mut rig = Rig::new(Group::unhurried(), 200 * 24);
+    let crest = rig.first_epoch + 24;
+    let _peer = peer_with(&mut rig, &[crest]);
+    rig.start(0..1);
+    until_holding(&rig.relay(), crest, 30).await;
+}
+
+#[tokio::test]
+async fn a_file_without_holes_is_not_taken_for_whole() {
+    let mut rig = by_the_minute(1);
+    let epoch = rig.first_epoch;
+    let _peer = peer_with(&mut rig, &[epoch]);
+    let epochs = ReportFiles::span_of(epoch).count();
+    fs::write(file(&rig, epoch / epochs as u64, "reports"), vec![0; epochs * 30 * 72]).unwrap();
+    rig.start(0..1);
+    until_holding(&rig.relay(), epoch, 30).await;
+}
+
+#[tokio::test]
+async fn an_old_voucher_that_is_damaged_or_lost_comes_back_from_a_peer() {
+    let mut rig = Rig::new(Group::unhurried(), 40);
+    let epoch = rig.first_epoch;
+    swap_at(&mut rig, epoch + 1);
+    let _peer = peer_with(&mut rig, &[epoch]);
+    rig.start(0..1);
+    let (genuine, path) = (rig.group.vouch_for(rig.rosters.charter()), file(&rig, 0, "voucher"));
+    until_holding(&rig.relay(), epoch, 30).await;
+    let sound = fs::read_to_string(&path).unwrap();
+    for damaged in [sound.replace("n17", "n71"), String::new()] {
+        fs::write(&path, damaged).unwrap();
+        let relay = rig.relay();
+        assert_eq!(relay.archive.voucher_at(epoch), None);
+        let is_back = async || relay.archive.voucher_at(epoch).as_ref() == Some(&genuine);
+        eventually("the voucher is back", is_back).await;
+    }
+}
+
+#[tokio::test]
+async fn a_newcomers_reports_are_kept_though_its_roster_is_learned_late() {
+    let mut rig = Rig::new(Group::unhurried(), 9);
+    rig.start(0..1);
+    let (before, after) = (rig.first_epoch, rig.first_epoch + 2);
+    swap_at(&mut rig, after);
+    let _peer = peer_with(&mut rig, &[before, after]);
+    let relay = rig.relay();
+    until_holding(&relay, before, 30).await;
+    rig.witnesses[0].learn(&rig.rosters);
+    relay.until_generation(1).await;
+    until_holding(&relay, after, 30).await;
+}
+
+#[tokio::test]
+async fn reports_that_the_disk_refused_are_asked_for_again() {
+    let mut rig = Rig::new(Group::unhurried(), 40);
+    let epoch = rig.first_epoch;
+    let _peer = peer_with(&mut rig, &[epoch]);
+    let obstacle = file(&rig, epoch / 720, "reports");
+    fs::create_dir(&obstacle).unwrap();
+    rig.start(0..1);
+    let relay = rig.relay();
+    // The voucher comes in the same answer, just before them.
+    eventually("it has asked", async || relay.archive.voucher_at(epoch).is_some()).await;
+    tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+    fs::remove_dir(obstacle).unwrap();
+    until_holding(&relay, epoch, 30).await;
+}
+
+#[tokio::test]
+async fn reports_are_on_the_disk_before_a_client_has_them() {
+    let mut rig = Rig::new(Group::unhurried(), 0);
+    rig.start(0..1);
+    let (relay, epoch) = (rig.relay(), rig.first_epoch);
+    relay.until_keyed().await;
+    relay.archive.publish_voucher(rig.group.vouch_for(rig.rosters.charter()));
+    relay.archive.record(&[rig.group.reading_of(epoch, 1450)]).unwrap();
+    relay.archive.publish_reports(epoch, &doubtful(&rig, epoch));
+    assert_eq!(served(&relay, epoch).await.unwrap().reports.len(), 27);
+    rig.config.data_dir.push("r07/reports");
+    assert_eq!(keeper(&rig).archive.reports(epoch).len(), 27);
+}
