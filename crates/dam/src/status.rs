@@ -92,8 +92,8 @@ impl Status {
     /// How long ago the level was measured. That was before it came, even if the witnesses' clocks
     /// have been set back since.
     pub fn age_ms(&self, arrival: &Arrival, clocks: Clocks) -> Option<u64> {
-        let since_tick_ms =
-            self.time.now_ms(clocks)?.saturating_sub(arrival.signed.reading.time_ms);
+        let now_ms = self.time.now_ms(clocks)?.max(self.time.floor_ms(clocks));
+        let since_tick_ms = now_ms.saturating_sub(arrival.signed.reading.time_ms);
         Some(since_tick_ms.max(arrival.waited_ms(clocks)))
     }
 

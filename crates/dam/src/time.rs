@@ -5,6 +5,9 @@
 //! clock, plus all the time since the nonce left, is an upper *bound*. A source can loosen a bound by
 //! delay, and cannot lower it. Of four witnesses, the dam goes by the second lowest bound: one liar
 //! cannot lower that, and two honest answers keep it tight.
+//!
+//! Two liars can lower it. So the dam also keeps a *floor*: the tick of a reading that it has accepted,
+//! plus the time that its own clock has counted since. Only all the witnesses together can lower that.
 
 use std::collections::BTreeMap;
 
@@ -33,10 +36,25 @@ impl Bound {
     }
 }
 
+/// A time that had come when this machine had been up for `up_ms`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Floor {
+    time_ms: u64,
+    up_ms: u64,
+}
+
+impl Floor {
+    fn at(self, up_ms: u64) -> u64 {
+        let since_ms = up_ms.saturating_sub(self.up_ms);
+        self.time_ms.saturating_add(since_ms - since_ms.div_ceil(DRIFT_ONE_IN))
+    }
+}
+
 /// The bound that the dam goes by, which tells the time at any later moment too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Time {
     bound: Option<Bound>,
+    floor: Option<Floor>,
     last_look: Clocks,
 }
 
@@ -45,6 +63,11 @@ impl Time {
     pub fn now_ms(&self, clocks: Clocks) -> Option<u64> {
         let bound = self.bound.filter(|_| !has_jumped(self.last_look, clocks))?;
         Some(bound.at(clocks.up_ms))
+    }
+
+    /// Unix time, at the earliest. Before the first reading that is 0.
+    pub fn floor_ms(&self, clocks: Clocks) -> u64 {
+        self.floor.map_or(0, |floor| floor.at(clocks.up_ms))
     }
 }
 
@@ -70,6 +93,7 @@ struct Heard {
 /// Each witness's bound.
 pub struct Bounds {
     witnesses: BTreeMap<NodeKey, Option<Heard>>,
+    floor: Option<Floor>,
     /// Answers to earlier nonces do not count.
     voided_ms: u64,
     last_look: Clocks,
@@ -77,7 +101,7 @@ pub struct Bounds {
 
 impl Bounds {
     pub fn new(clocks: Clocks) -> Self {
-        Self { witnesses: BTreeMap::new(), voided_ms: 0, last_look: clocks }
+        Self { witnesses: BTreeMap::new(), floor: None, voided_ms: 0, last_look: clocks }
     }
 
     /// The witnesses that stay keep their bounds.
@@ -90,7 +114,32 @@ impl Bounds {
         let mut bounds = Vec::from_iter(self.witnesses.values().flatten().map(|it| it.tightest));
         bounds.sort_by_key(|bound| bound.at(self.last_look.up_ms));
         let lowest_honest = self.quorum().one_honest().saturating_sub(1);
-        Time { bound: bounds.get(lowest_honest).copied(), last_look: self.last_look }
+        Time {
+            bound: bounds.get(lowest_honest).copied(),
+            floor: self.floor,
+            last_look: self.last_look,
+        }
+    }
+
+    /// The dam has accepted a reading of this tick, which came at `came_ms` since the boot. A reading
+    /// may be a period early, so it proves no more than the witnesses have said too.
+    pub fn raise_the_floor(&mut self, tick_ms: u64, came_ms: u64) {
+        let up_ms = self.last_look.up_ms;
+        let told = Floor { time_ms: self.time().now_ms(self.last_look).unwrap_or(0), up_ms };
+        let proved = Floor { time_ms: tick_ms, up_ms: came_ms };
+        let new = std::cmp::min_by_key(proved, told, |it| it.at(up_ms));
+        self.floor = self.floor.into_iter().chain([new]).max_by_key(|it| it.at(up_ms));
+    }
+
+    /// If every witness puts the time below the floor, the reach's clocks have been set back.
+    fn lower_the_floor(&mut self) {
+        let up_ms = self.last_look.up_ms;
+        let bounds = self.witnesses.values().map(|it| it.map(|it| it.tightest.at(up_ms)));
+        if let Some(time_ms) = bounds.map(|it| it.unwrap_or(u64::MAX)).max()
+            && let Some(floor) = self.floor.as_mut().filter(|it| time_ms < it.at(up_ms))
+        {
+            *floor = Floor { time_ms, up_ms };
+        }
     }
 
     /// The owner calls this before anything else, and several times a second.
@@ -124,6 +173,7 @@ impl Bounds {
             }
         }
         self.forget_the_silent();
+        self.lower_the_floor();
     }
 
     /// A witness whose clock was slow when it last answered would otherwise count as a liar for ever.

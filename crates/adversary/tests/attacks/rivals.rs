@@ -9,6 +9,7 @@ use basin_adversary::sim::{Link, NodeId, Plan, Role, World};
 use basin_protocol::consensus::{self, Phase, Settled, Span, Vote};
 use basin_protocol::log::{self, Post};
 use basin_protocol::machine::Ledger;
+use basin_protocol::signing::Topic;
 use basin_protocol::statement::Signatures;
 use basin_protocol::wire::{Message, ToStation, ToWitness};
 
@@ -31,6 +32,22 @@ impl Stage {
         let has_signed = self.call(to, grounds);
         self.world.run_for_ms(4 * DELTA_MS);
         has_signed()
+    }
+
+    /// A record that the liars have settled, so many after a page that ends with this epoch.
+    fn page_over_the_epoch(&mut self, records_since: u64) -> Message {
+        let world = &mut self.world;
+        let mut value = world.history.records.values().next_back().expect("there is a key").clone();
+        value.entry.slot += 1;
+        value.state.page = Some((value.entry.id(), self.epoch));
+        value.entry.slot += records_since;
+        let (span, round) =
+            (Span::one(value.entry.slot), consensus::round_at(world.roster(), world.now_ms()));
+        let mut head = Settled { span, round, generation: 0, value, votes: Signatures::default() };
+        let precommit = Vote(Phase::Precommit, head.ballot());
+        head.votes =
+            signatures(world, (world.roster(), Role::Witness), self.lying_witnesses, &precommit);
+        Message::Log(log::Message::Post(Box::new(Post::Head(head.into()))))
     }
 
     /// Two levels that are both in range.
@@ -137,21 +154,51 @@ fn a7_a_page_that_only_the_honest_witness_is_shown_gets_no_second_level_signed()
     stage.next_epoch();
     let [high, low] = stage.rivals();
     stage.world.run_epochs(1);
-    let world = &mut stage.world;
-    let mut value = world.history.records.values().next_back().expect("there is a key").clone();
-    value.entry.slot += 1;
-    value.state.page = Some((value.entry.id(), stage.epoch));
-    let (span, round) =
-        (Span::one(value.entry.slot), consensus::round_at(world.roster(), world.now_ms()));
-    let mut head = Settled { span, round, generation: 0, value, votes: Signatures::default() };
-    let precommit = Vote(Phase::Precommit, head.ballot());
-    head.votes =
-        signatures(world, (world.roster(), Role::Witness), stage.lying_witnesses, &precommit);
-    let post = Message::Log(log::Message::Post(Box::new(Post::Head(head.into()))));
+    let (post, world) = (stage.page_over_the_epoch(0), &mut stage.world);
     drop_where(world, |_, _, message| matches!(message, Message::Log(_)));
     show(world, LIAR, &[HONEST_WITNESS], &post);
     let high = stage.call(SIDES[0], high);
     assert_eq!([stage.gets_a_share(SIDES[1], low), high()], [false; 2]);
+}
+
+/// The liars withhold the page's entry, so the recovery drops the page, and the epoch is open again.
+#[test]
+fn a7_a_page_that_a_recovery_takes_back_gets_no_second_level_signed() {
+    let mut stage = Stage::new(far_flung(), 3);
+    stage.next_epoch();
+    let [high, low] = stage.rivals();
+    drop_where(&mut stage.world, |_, _, it| {
+        matches!(it, Message::History(_) | Message::Welcome(_))
+    });
+    assert!(stage.gets_a_share(SIDES[0], high));
+    let (low, post, world) = (stage.permit(low), stage.page_over_the_epoch(1), &mut stage.world);
+    show(world, LIAR, &[&HONEST[..], &[HONEST_WITNESS]].concat(), &post);
+    world.run_epochs(3);
+    let evidence = world.collect_evidence();
+    let mut recovery = world.sign_recovery(&evidence, &[]).unwrap();
+    assert_eq!(
+        world.carry_out(&mut recovery),
+        Err("nothing is signed".into()),
+        "the liars are silent"
+    );
+    let signed = world.call_to_sign(LIAR, &Vec::from_iter(SIDES[1].iter().map(|&id| (id, &low))));
+    world.run_epochs(2);
+    assert!(signed().is_empty(), "a second level has a share");
+}
+
+#[test]
+fn a8_a_permit_for_the_last_epoch_of_all_does_not_crash_the_honest_witness() {
+    let mut stage = Stage::new(far_flung(), 3);
+    let world = &mut stage.world;
+    let reports = (0..5).map(|id| world.forge_report(id, u64::MAX, 3000)).collect();
+    let permit = world.forge_permit((stage.lying_witnesses, 0), (u64::MAX, 3000), reports);
+    show(world, LIAR, &[HONEST_WITNESS], &news_of(permit));
+    let calls = world.tap(|letter, message| match message {
+        Message::ToStation(ToStation::Signing { call, .. }) => Some((letter.from, call.topic)),
+        _ => None,
+    });
+    world.run_epochs(2);
+    assert!(calls.take().contains(&(HONEST_WITNESS, Topic::Reading(u64::MAX))));
 }
 
 #[test]

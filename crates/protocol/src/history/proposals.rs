@@ -1,4 +1,4 @@
-//! The first two levels that were proposed for each epoch without a reading or a page (A7).
+//! The first two levels that were proposed for each epoch without a reading or a signed page (A7).
 //!
 //! Every node saves them, so that a station which is asked to sign long afterwards is still warned.
 //! One that is saved counts whatever rosters come later, since its level may have been signed.

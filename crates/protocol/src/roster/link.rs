@@ -169,7 +169,12 @@ impl<'de> Visitor<'de> for EitherFormat {
         let too_short = || de::Error::custom("an amendment is cut short");
         let (generation, from_epoch, change, basis) =
             match fields.next_element()?.ok_or_else(too_short)? {
-                NEW_FORMAT => fields.next_element()?.ok_or_else(too_short)?,
+                NEW_FORMAT => match fields.next_element::<(_, _, _, _)>()?.ok_or_else(too_short)? {
+                    (.., Basis::OldFormat(_)) => {
+                        return Err(de::Error::custom("an old amendment is in the new format"));
+                    }
+                    whole => whole,
+                },
                 generation => {
                     let (from_epoch, change, signature) =
                         fields.next_element()?.ok_or_else(too_short)?;

@@ -13,7 +13,8 @@
 //!   when the driver has sent the echo, and it goes by the monotonic clock.
 //! - The echo must not queue on the radio. Lying witnesses can keep hundreds of epochs open and then propose
 //!   them all, so the echoes of past epochs go one at a time.
-//! - An answer that has arrived must be read. The wait therefore ends only at a wake, which follows the mail.
+//! - An answer that has arrived must be read. A wake follows the mail, but the process may stall between the
+//!   two. The wait therefore ends only at the wake after the one that finds its time over.
 //!
 //! None of this is saved. A station that restarts echoes and waits again.
 
@@ -44,6 +45,8 @@ enum Stage {
     Waiting {
         until_monotonic_ms: u64,
     },
+    /// The time is over, but the mail may not have been read since.
+    Reading,
     Waited,
 }
 
@@ -89,15 +92,16 @@ impl Echoed {
         self.wake_at_ms.take_if(|at_ms| *at_ms <= now.unix_ms)?;
         let (stage, in_ms) = match self.stage {
             Stage::Unsent => return self.send(view, next_late_ms),
-            // The clock counts whole milliseconds, and most of this one may be gone.
             Stage::Leaving => {
-                let until_monotonic_ms = now.monotonic_ms + delta_ms + 1;
+                let until_monotonic_ms = now.monotonic_ms + delta_ms;
                 (Stage::Waiting { until_monotonic_ms }, until_monotonic_ms - now.monotonic_ms)
             }
             Stage::Waiting { until_monotonic_ms } if now.monotonic_ms < until_monotonic_ms => {
                 (self.stage, until_monotonic_ms - now.monotonic_ms)
             }
-            Stage::Waiting { .. } => (Stage::Waited, (Echo::DELTAS_BEFORE_ASKING - 1) * delta_ms),
+            // The clock counts whole milliseconds, and most of the first may have been gone.
+            Stage::Waiting { .. } => (Stage::Reading, 1),
+            Stage::Reading => (Stage::Waited, (Echo::DELTAS_BEFORE_ASKING - 1) * delta_ms),
             // A witness answers any echo with the reading (A7).
             Stage::Waited => {
                 return is_signable(view, self.instance.epoch).then(|| self.message(view, false));

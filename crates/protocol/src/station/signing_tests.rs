@@ -254,7 +254,18 @@ fn a6_a_station_that_was_paused_reads_all_its_mail_before_it_signs() {
     bench.reach.now_ms += 3 * DELTA_MS;
     assert_eq!(bench.call(bench.precommits(7)), []);
     bench.show(bench.rival(8));
-    assert_eq!(bench.run(0), []);
+    assert_eq!(bench.wait(), []);
+}
+
+/// The driver has read the socket for another timer's sake, and stalls before it reads the clock.
+#[test]
+fn a6_a_stall_between_the_mail_and_the_wake_leaves_no_rival_unread() {
+    let mut bench = Bench::new().called();
+    bench.run(0);
+    bench.reach.now_ms += 3 * DELTA_MS;
+    assert_eq!(bench.handle(Event::Wake), []);
+    bench.show(bench.rival(8));
+    assert_eq!(bench.wait(), []);
 }
 
 #[test]
