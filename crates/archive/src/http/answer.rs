@@ -29,8 +29,11 @@ pub enum Cache {
     Seconds(u64),
     /// For a second. A crowd asks for it again and again.
     Polled,
-    /// Until this Unix time, when there should be news.
-    UntilMs(u64),
+    /// Until there should be news. Both are Unix times, by the witnesses' clocks.
+    Until {
+        due_ms: u64,
+        present_ms: u64,
+    },
     ForEver,
 }
 
@@ -42,14 +45,17 @@ impl Cache {
             Self::Never => HeaderValue::from_static("no-store"),
             Self::Seconds(age) => header(format!("public, max-age={age}, s-maxage={age}")),
             Self::Polled => polled(1),
-            Self::UntilMs(due_ms) => {
-                let now_ms = now_ms();
+            Self::Until { due_ms, present_ms } => {
+                let (left_ms, wall_ms) = (due_ms.saturating_sub(present_ms), now_ms());
                 // nginx keeps an answer to the end of the second that this names, by its own clock.
-                // Ours may be ahead, so it names none that is well after the news was due.
-                if now_ms < due_ms.saturating_add(1000) {
-                    last_second = Some((due_ms / 1000).saturating_sub(1).max(now_ms / 1000));
+                // That may agree with our wall clock or with the witnesses, so the slower one counts.
+                // Either may be ahead, so it names no second that is well after the news was due.
+                if present_ms < due_ms.saturating_add(1000) {
+                    let now_ms = wall_ms.min(present_ms);
+                    last_second =
+                        Some(((now_ms + left_ms) / 1000).saturating_sub(1).max(now_ms / 1000));
                 }
-                polled(due_ms.saturating_sub(now_ms) / 1000)
+                polled(left_ms / 1000)
             }
             Self::ForEver => HeaderValue::from_static(FOR_EVER),
         };

@@ -10,7 +10,10 @@ use basin_reading::{Epoch, NodeKey, Nonce, Present, Roster, SignedPresent};
 
 use crate::Archive;
 
-#[derive(Default)]
+/// Right clocks that are read in one round differ by less.
+const CLOCKS_AGREE_MS: u64 = 750;
+
+#[derive(Clone, Default)]
 pub struct Answers {
     /// `None` between rounds.
     nonce: Option<Nonce>,
@@ -86,8 +89,11 @@ impl Answers {
         let first_open = open_from(counted.get(quorum.settling() - 1)?);
         counted.sort_by_key(|it| it.clock_ms);
         let time_ms = counted[(counted.len() - 1) / 2].clock_ms;
-        let is_complete = first_open <= schedule.epoch_at(time_ms).saturating_add(1)
-            || counted.len() == roster.witnesses.len();
+        // Two fast clocks are the middle of three, but not of four. Streams would follow them.
+        let is_time_agreed = time_ms - counted[0].clock_ms <= CLOCKS_AGREE_MS;
+        let is_next_open = first_open <= schedule.epoch_at(time_ms).saturating_add(1);
+        let is_complete =
+            (is_time_agreed && is_next_open) || counted.len() == roster.witnesses.len();
         Some(Confirmed { roster: roster.clone(), time_ms, first_open, is_complete })
     }
 }

@@ -12,12 +12,14 @@ mod answers;
 mod batch;
 mod clock;
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use basin_reading::{Epoch, NodeKey, Nonce, SignedPresent};
 use rand_core::{OsRng, RngCore};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::answers::Answers;
@@ -52,12 +54,16 @@ pub(crate) struct Rounds {
     /// The answers to it so far.
     answers: watch::Sender<Answers>,
     clock: Clock,
+    knows_the_time: AtomicBool,
 }
 
 struct Question {
     /// A client that sends one gets the answers, with the path from this nonce.
     nonce: Option<Nonce>,
-    reply: oneshot::Sender<Reply>,
+    /// The round goes on for as long as further answers could confirm that this epoch is open.
+    coming: Epoch,
+    /// Each reply improves on the one before.
+    replies: mpsc::UnboundedSender<Reply>,
 }
 
 struct Reply {
@@ -97,20 +103,41 @@ impl Archive {
         self.rounds().clock.now_ms().max(proven_ms)
     }
 
+    /// Whether a quorum has told it the time since its start. Until then it goes by its wall clock.
+    pub fn knows_the_time(&self) -> bool {
+        self.rounds().knows_the_time.load(Acquire)
+    }
+
     /// What a quorum of witnesses confirms after this call, unless they take too long.
     pub(crate) async fn confirm(&self) -> Option<Confirmed> {
-        timeout(self.patience(), self.ask(None)).await.ok()??.confirmed
+        self.confirm_open(Epoch::MAX).await
+    }
+
+    /// The same, but while this epoch is in doubt it waits for the other witnesses too. One liar in
+    /// a quorum can cast that doubt, and must gain no more by it than by silence.
+    pub(crate) async fn confirm_open(&self, coming: Epoch) -> Option<Confirmed> {
+        let (mut replies, mut best) = (self.ask(None, coming), None);
+        let listen = async {
+            while let Some(reply) = replies.recv().await {
+                best = reply.confirmed.or(best.take());
+            }
+        };
+        timeout(self.patience(), listen).await.ok();
+        best
     }
 
     /// Whatever the witnesses answer to a client's nonce, be it too little to confirm anything.
     pub(crate) async fn answers_to(&self, nonce: Nonce) -> Vec<SignedPresent> {
-        self.ask(Some(nonce)).await.map_or_else(Vec::new, |it| it.answers.by_way_of(&it.path))
+        let reply = self.ask(Some(nonce), Epoch::MAX).recv().await;
+        reply.map_or_else(Vec::new, |it| it.answers.by_way_of(&it.path))
     }
 
-    async fn ask(&self, nonce: Option<Nonce>) -> Option<Reply> {
-        let (reply, replied) = oneshot::channel();
-        lock(&self.rounds().questions).as_ref()?.send(Question { nonce, reply }).ok()?;
-        replied.await.ok()
+    fn ask(&self, nonce: Option<Nonce>, coming: Epoch) -> mpsc::UnboundedReceiver<Reply> {
+        let (replies, replied) = mpsc::unbounded_channel();
+        if let Some(questions) = &*lock(&self.rounds().questions) {
+            questions.send(Question { nonce, coming, replies }).ok();
+        }
+        replied
     }
 
     fn patience(&self) -> Duration {
@@ -157,46 +184,61 @@ impl Archive {
         let (rounds, mut own) = (self.rounds(), Nonce([0; 32]));
         OsRng.fill_bytes(&mut own.0);
         let batch = Batch::of(questions.iter().filter_map(|it| it.nonce), own);
-        let began = since_boot();
-        let answers = Arc::new(self.gather(batch.root()).await);
-        let confirmed = answers.confirm(self);
-        if let Some(Confirmed { time_ms, .. }) = confirmed
-            && rounds.clock.correct(time_ms, began) > SMALL_CORRECTION_MS
-        {
-            self.signal_change();
-        }
         let mut paths = batch.paths();
-        for Question { nonce, reply } in questions {
-            let path = nonce.and_then(|_| paths.next()).unwrap_or_default();
-            // The client may have stopped waiting.
-            reply.send(Reply { confirmed: confirmed.clone(), answers: answers.clone(), path }).ok();
-        }
-        confirmed.is_some()
-    }
-
-    /// A quorum whose answers leave an epoch in doubt gives the others one try's time to mend that.
-    async fn gather(&self, nonce: Nonce) -> Answers {
-        let rounds = self.rounds();
-        rounds.answers.send_replace(Answers::to(nonce));
-        // A new roster may make answers count that have come already.
-        let (mut answers, mut changes) = (rounds.answers.subscribe(), self.changes());
-        let confirmed = || rounds.answers.borrow().confirm(self);
-        for _ in 0..TRIES {
-            rounds.nonce.send_replace(Some(nonce));
-            let complete = async {
-                while !confirmed().is_some_and(|it| it.is_complete) {
-                    tokio::select! {
-                        _ = answers.changed() => {}
-                        _ = changes.changed() => {}
-                    }
-                }
-            };
-            timeout(self.patience() / TRIES, complete).await.ok();
-            if confirmed().is_some() {
+        let with_path =
+            |it: Question| (it.nonce.and_then(|_| paths.next()).unwrap_or_default(), it);
+        let mut waiting = Vec::from_iter(questions.into_iter().map(with_path));
+        let (began, mut is_confirmed) = (since_boot(), false);
+        rounds.answers.send_replace(Answers::to(batch.root()));
+        for tries_left in (0..TRIES).rev() {
+            let answers = Arc::new(self.gather(batch.root()).await);
+            let confirmed = answers.confirm(self);
+            match &confirmed {
+                Some(confirmed) => self.take_the_time(confirmed.time_ms, began),
+                None if tries_left > 0 => continue,
+                None => {}
+            }
+            is_confirmed |= confirmed.is_some();
+            let doubts =
+                |epoch| confirmed.iter().any(|it| !it.is_complete && epoch < it.first_open);
+            waiting.retain(|(path, question)| {
+                let (confirmed, answers, path) = (confirmed.clone(), answers.clone(), path.clone());
+                question.replies.send(Reply { confirmed, answers, path }).is_ok()
+                    && doubts(question.coming)
+            });
+            if waiting.is_empty() {
                 break;
             }
         }
         rounds.nonce.send_replace(None);
-        rounds.answers.send_replace(Answers::default())
+        rounds.answers.send_replace(Answers::default());
+        is_confirmed
+    }
+
+    fn take_the_time(&self, told_ms: u64, asked_at: Duration) {
+        let moved_ms = self.rounds().clock.correct(told_ms, asked_at);
+        let knew_it = self.rounds().knows_the_time.swap(true, Release);
+        if moved_ms > SMALL_CORRECTION_MS || !knew_it {
+            self.signal_change();
+        }
+    }
+
+    /// One try. It ends early only if the answers leave nothing in doubt.
+    async fn gather(&self, nonce: Nonce) -> Answers {
+        let rounds = self.rounds();
+        // A new roster may make answers count that have come already.
+        let (mut answers, mut changes) = (rounds.answers.subscribe(), self.changes());
+        let confirmed = || rounds.answers.borrow().confirm(self);
+        rounds.nonce.send_replace(Some(nonce));
+        let complete = async {
+            while !confirmed().is_some_and(|it| it.is_complete) {
+                tokio::select! {
+                    _ = answers.changed() => {}
+                    _ = changes.changed() => {}
+                }
+            }
+        };
+        timeout(self.patience() / TRIES, complete).await.ok();
+        rounds.answers.borrow().clone()
     }
 }

@@ -196,6 +196,48 @@ async fn p2_one_lying_witness_changes_no_answer() {
     }
 }
 
+/// Three witnesses answer the next round at once. The fourth is honest, and answers after this wait.
+async fn answer_late(node: &Node, wait: Duration) {
+    let nonce = node.archive.question().wait_for(Option::is_some).await.unwrap().unwrap();
+    sleep(wait).await;
+    let late = Panel::default();
+    late.say([None, None, None, Some(HONEST)]);
+    late.answers(nonce).into_iter().for_each(|it| node.archive.record_answer(nonce, it));
+}
+
+#[tokio::test]
+async fn p2_a_liar_gains_no_more_than_by_silence_while_an_honest_witness_is_slow() {
+    let (rig, panel) = on_the_charter(Group::unhurried()).await;
+    let (node, coming) = (&rig.witnesses[0], format!("epochs/{}", rig.group.now() + 1));
+    for lie in [Word { ahead_ms: i64::MAX, ..HONEST }, Word { unvoted_from: Epoch::MAX, ..HONEST }]
+    {
+        panel.say([lie, HONEST, HONEST]);
+        let late = answer_late(node, Duration::from_millis(600));
+        assert_eq!(tokio::join!(late, get(node, &coming)).1.status, 404);
+    }
+}
+
+#[tokio::test]
+async fn p3_two_fast_clocks_of_four_move_no_servers_time_though_they_answer_first() {
+    let (rig, panel) = on_the_charter(Group::unhurried()).await;
+    let node = &rig.witnesses[0];
+    panel.say([later_by(9), later_by(9), HONEST]);
+    let late = timeout(Duration::from_secs(2), answer_late(node, Duration::from_millis(20)));
+    assert_eq!(tokio::join!(late, generation_at(&node.member.http)).1, Some(0));
+    assert_eq!(node.archive.open_epoch(), rig.group.now());
+}
+
+#[tokio::test]
+async fn p3_latest_is_kept_only_until_the_next_is_due_though_the_servers_clock_is_slow() {
+    let (rig, panel) = on_the_charter(Group::unhurried()).await;
+    let node = &rig.witnesses[0];
+    node.record(&[rig.group.reading(rig.group.now())]);
+    panel.say([later_by(1); 4]);
+    answers_at(&node.member.http, Nonce([0; 32])).await;
+    let answer = get(node, "latest").await;
+    assert!(answer.headers["cache-control"].to_str().unwrap().contains("max-age=0,"));
+}
+
 #[tokio::test]
 async fn p3_a_server_whose_clock_is_ahead_says_nothing_of_an_open_epoch() {
     let group = Group::unhurried();
