@@ -6,6 +6,7 @@ use std::process::Command;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+pub use basin_node::note;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 pub fn now_ms() -> u64 {
@@ -33,11 +34,6 @@ pub fn say(line: impl Display) -> Result<()> {
 
 pub fn is_closed_output(error: &anyhow::Error) -> bool {
     error.is::<ClosedOutput>()
-}
-
-/// A line for the operator. That nobody is listening is no reason to stop.
-pub fn note(line: impl Display) {
-    let _ = writeln!(io::stderr(), "{line}");
 }
 
 /// Runs another program to its end. If that fails, the error quotes it.

@@ -1,6 +1,7 @@
 //! What a daemon owes the operating system: logs, signals, a data directory and a pid file.
 
-use std::env;
+mod logging;
+
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
@@ -13,32 +14,10 @@ use anyhow::{Context, Result, bail};
 use rustix::fs::{FlockOperation, flock};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-use tracing::level_filters::LevelFilter;
-use tracing_subscriber::filter::Targets;
-use tracing_subscriber::prelude::*;
 
+pub use self::logging::{flush_log, note, start_logging};
 use crate::files;
 use crate::mail::Bell;
-
-/// Logs to standard error. `BASIN_LOG` sets the level, and `BASIN_LOG_FORMAT=json` gives one JSON
-/// object a line. A program that has set up its own logging keeps it.
-pub fn start_logging() {
-    let level = env::var("BASIN_LOG").ok().and_then(|level| level.parse().ok());
-    // quinn warns of bad packets, which would let a liar fill the log.
-    let filter = Targets::new()
-        .with_default(level.unwrap_or(LevelFilter::INFO))
-        .with_target("quinn_proto", LevelFilter::OFF);
-    let lines = tracing_subscriber::fmt::layer()
-        .with_writer(io::stderr)
-        .with_target(false)
-        .log_internal_errors(false);
-    // JSON gains fields that a collector can search. Off, since people read text better. Turn it on
-    // under a collector, as the shipped units do. No gain was measured, and there is no journal
-    // entry.
-    let is_json = env::var("BASIN_LOG_FORMAT").is_ok_and(|format| format == "json");
-    let lines = if is_json { lines.json().flatten_event(true).boxed() } else { lines.boxed() };
-    tracing_subscriber::registry().with(lines).with(filter).try_init().ok();
-}
 
 /// Raises the limit on open files as far as it goes, and keeps secrets out of core dumps.
 pub fn set_limits() {

@@ -38,6 +38,7 @@ pub fn start(role: Role, config: &Path) -> Result<Upkeep> {
     thread::Builder::new().name("upkeep".into()).spawn(move || {
         let Err(error) = block_on(chores);
         tracing::error!("cannot go on: {error:#}");
+        basin_node::flush_log();
         process::exit(1)
     })?;
     Ok(shared)

@@ -94,6 +94,7 @@ impl Programs {
 
     fn exec(&self, version: u8) -> Result<Infallible> {
         let (path, mut args) = (self.path(version), env::args_os());
+        basin_node::flush_log();
         let error = Command::new(&path).arg0(args.next().unwrap_or_default()).args(args).exec();
         Err(error).with_context(|| format!("cannot run {}", path.display()))
     }
