@@ -1,6 +1,7 @@
 """Verified river levels from a Basin's relays."""
 
-from .reach import Reach, Unavailable
+from .asking import Unavailable
+from .reach import Incomplete, Reach
 from .reading import Forgery, Reading
 
-__all__ = ["Forgery", "Reach", "Reading", "Unavailable"]
+__all__ = ["Forgery", "Incomplete", "Reach", "Reading", "Unavailable"]

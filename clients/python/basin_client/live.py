@@ -1,11 +1,12 @@
-"""The newest reading that any source has streamed."""
+"""The newest reading that any source has."""
 
+import contextlib
 import logging
 import threading
 from collections.abc import Callable, Iterator
 
 from .reading import Outcome, Reading
-from .source import FAULTS, Source
+from .source import Source
 
 RECONNECT_S = 1.0
 
@@ -15,7 +16,11 @@ log = logging.getLogger(__package__)
 class Live:
     """Keeps one reading only, so that a slow reader holds neither memory nor a server."""
 
-    def __init__(self, sources: list[Source], verify: Callable[[Outcome], Reading]) -> None:
+    def __init__(
+        self, sources: list[Source], verify: Callable[[Outcome], Reading], known: int | None
+    ) -> None:
+        """Without a `known` epoch to go on from, it waits for a reading that is streamed."""
+        self._has_begun = known is not None
         self._sources = sources
         self._verify = verify
         self._newest: Reading | None = None
@@ -40,20 +45,31 @@ class Live:
         is_lost = False
         while not self._closed.is_set():
             try:
+                self._offer_latest(source)
                 for outcome in source.events():
                     if self._closed.is_set():
                         return
                     if outcome["status"] == "signed":
                         self._offer(self._verify(outcome))
+                    else:
+                        self._offer_latest(source)
                     is_lost = False
-            except FAULTS as fault:
+            except Exception as fault:
                 if not is_lost:
                     log.warning("%s: %s", source.address, fault)
                 is_lost = True
             self._closed.wait(RECONNECT_S)
 
+    def _offer_latest(self, source: Source) -> None:
+        """The last reading before a silence may have been signed while no stream was open."""
+        # A source that is catching up refuses this, and still streams.
+        with contextlib.suppress(OSError):
+            if self._has_begun:
+                self._offer(self._verify(source.latest()))
+
     def _offer(self, reading: Reading) -> None:
         with self._news:
+            self._has_begun = True
             if self._newest is None or reading.epoch > self._newest.epoch:
                 self._newest = reading
                 self._news.notify()

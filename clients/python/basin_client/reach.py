@@ -1,29 +1,37 @@
 """One reach's readings, gathered from sources of which any but one may be down or lying."""
 
+import contextlib
 import logging
 import re
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from concurrent.futures import ThreadPoolExecutor
+import time
+from collections.abc import Iterable, Iterator
 from datetime import date
 from pathlib import Path
-from typing import TypeVar
 
 import pandas as pd
 
+from .asking import Sources, Unavailable
 from .live import Live
-from .reading import Outcome, Reading, load_key, verify
-from .source import FAULTS, Source
+from .reading import Outcome, Reading, load_key, undecided_epochs, verify
+from .source import LEAST_BYTES_PER_S, Deadline, Source
 
 PAGE_EPOCHS = 1000
 # Every source is followed at once, so a frozen stream costs nothing while it is waited for.
 STREAM_TIMEOUT_S = 60.0
+OUTCOME_BYTES = 200
+RETRY_S = 1.0
+# `missed` is unsigned here. So a source that says `unknown` gets this long to prove it a lie.
+DISPUTE_S = 20.0
+# Anybody can make up rows without a signature. Together they earn a source this much time at most.
+UNSIGNED_ROWS_S = 20.0
 
-T = TypeVar("T")
 log = logging.getLogger(__package__)
 
 
-class Unavailable(OSError):
-    """No source gave a genuine answer. The message has each one's fault."""
+class Incomplete(Unavailable):
+    """No source knows the outcome of some epochs. `frame` has the readings that they do hold."""
+
+    frame: pd.DataFrame
 
 
 class Reach:
@@ -38,7 +46,7 @@ class Reach:
             raise ValueError("`sources` is empty")
         self.name = name
         self._key = load_key(key)
-        self._sources = [Source(it, name, timeout_s) for it in addresses]
+        self._sources = Sources([Source(it, name, timeout_s) for it in addresses], timeout_s)
         self._streams = [Source(it, name, STREAM_TIMEOUT_S) for it in addresses]
 
     def verify(self, outcome: Outcome) -> Reading:
@@ -47,22 +55,18 @@ class Reach:
 
     def latest(self) -> Reading:
         """The newest reading that any source has. It may be old."""
-        readings = self._ask_all(lambda source: self.verify(source.json("latest")))
+        readings = self._sources.ask(lambda source, _: self.verify(source.latest()))
         return max(readings, key=lambda reading: reading.epoch)
 
     def stream(self, after: int | None = None) -> Iterator[Reading]:
         """Each reading after that epoch, or from now on: once, in order and for ever."""
-        for newest in Live(self._streams, self.verify):
+        if after is None:
+            with contextlib.suppress(Unavailable):
+                after = self.latest().epoch
+        for newest in Live(self._streams, self.verify, after):
             after = newest.epoch - 1 if after is None else after
-            try:
-                while after < newest.epoch - 1:
-                    last = min(after + PAGE_EPOCHS, newest.epoch - 1)
-                    yield from self._between(after + 1, last)
-                    after = last
-            except Unavailable as error:
-                log.warning("cannot yet fill the gap after epoch %d: %s", after, error)
-                continue
             if after < newest.epoch:
+                yield from self._between(after + 1, newest.epoch)
                 after = newest.epoch
                 yield newest
 
@@ -77,53 +81,97 @@ class Reach:
         query |= {"step": str(step)} if step else {}
         held: dict[int, Reading] = {}
 
-        def gather(source: Source) -> None:
-            for row in source.history(query):
-                if row["status"] == "signed" and int(row["epoch"]) not in held:
-                    held[int(row["epoch"])] = self.verify(row)
+        span_ms = range(round(first.timestamp() * 1000), round(last.timestamp() * 1000) + 1)
 
-        self._ask_all(gather)
-        frame = pd.DataFrame(sorted(held.values()), columns=Reading._fields)
+        def gather(source: Source, deadline: Deadline) -> dict[int, int]:
+            """Returns the time of each epoch that the source does not know."""
+            unknown, before, spare_bytes = {}, -1, UNSIGNED_ROWS_S * LEAST_BYTES_PER_S
+            for row in source.history(query, deadline):
+                if (epoch := int(row["epoch"])) <= before:
+                    raise ValueError("its rows are out of order")
+                before = epoch
+                if row["status"] == "signed" and epoch not in held:
+                    held[epoch] = self.verify(row)
+                elif row["status"] == "unknown":
+                    unknown[epoch] = int(row["time_ms"])
+                is_genuine = epoch in held and held[epoch].time_ms in span_ms
+                if is_genuine or (spare_bytes := spare_bytes - OUTCOME_BYTES) > 0:
+                    deadline.allow_for(OUTCOME_BYTES)
+            return unknown
+
+        unknowns = self._sources.ask(gather)
+        readings = sorted(held.copy().values())
+        frame = pd.DataFrame(readings, columns=Reading._fields)
         frame = frame.astype({"epoch": "int64", "time_ms": "int64", "level_mm": "int64"})
         frame.index = pd.DatetimeIndex(pd.to_datetime(frame.time_ms, unit="ms", utc=True))
         frame = frame.rename_axis("time").loc[first:last]
         # Sources that lack different epochs differ on a step's first.
-        return frame[~(frame.time_ms // (step * 1000)).duplicated()] if step else frame
+        frame = frame[~(frame.time_ms // (step * 1000)).duplicated()] if step else frame
+        # The newest outcomes may just be on their way.
+        due_ms, step_ms = (time.time() - DISPUTE_S) * 1000, step * 1000 if step else 1
+        due_ms = max(due_ms, readings[-1].time_ms if readings else 0)
+        doubts = [
+            {ms // step_ms: epoch for epoch, ms in it.items() if epoch not in held and ms < due_ms}
+            for it in unknowns
+        ]
+        lacking = [epoch for at, epoch in doubts[0].items() if all(at in it for it in doubts)]
+        if (owed := self._first_owed(lacking)) is not None:
+            error = Incomplete(f"no source knows yet whether epoch {owed} has a reading")
+            error.frame = frame
+            raise error
+        return frame
 
-    def _between(self, first: int, last: int) -> list[Reading]:
-        """Asks one source after another until none is missing, since `missed` is unsigned here."""
-        held: dict[int, Reading] = {}
-        faults = {}
-        for source in self._sources:
+    def _between(self, first: int, end: int) -> Iterator[Reading]:
+        """Every reading of these epochs, however long the sources take to learn them."""
+        dispute, warned_at = Deadline(DISPUTE_S), None
+        while first < end:
+            epochs = range(first, min(first + PAGE_EPOCHS, end))
             try:
-                outcomes = source.json(f"epochs?from={first}&to={last}")
-                signed = [self.verify(it) for it in outcomes if it["status"] == "signed"]
-                held |= {it.epoch: it for it in signed if first <= it.epoch <= last}
-            except FAULTS as fault:
-                faults[source] = fault
-            if len(held) == last - first + 1:
-                break
-        self._sources = sorted(self._sources, key=lambda it: it in faults)
-        self._report(faults)
-        return sorted(held.values())
+                held, first = self._settled(epochs, dispute)
+                yield from (held[it] for it in range(epochs.start, first) if it in held)
+                if first < epochs.stop:
+                    raise Unavailable("its outcome is not known")
+            except Unavailable as error:
+                if warned_at != first:
+                    log.warning("the stream waits for epoch %d: %s", first, error)
+                warned_at = first
+                time.sleep(RETRY_S)
 
-    def _ask_all(self, ask: Callable[[Source], T]) -> list[T]:
-        answers, faults = [], {}
-        with ThreadPoolExecutor(len(self._sources)) as pool:
-            for source, asked in [(it, pool.submit(ask, it)) for it in self._sources]:
-                try:
-                    answers.append(asked.result())
-                except FAULTS as fault:
-                    faults[source] = fault
-        self._report(faults)
-        return answers
+    def _settled(self, epochs: range, dispute: Deadline) -> tuple[dict[int, Reading], int]:
+        """The readings that the sources have, and the first epoch that is in doubt."""
+        held: dict[int, Reading] = {}
 
-    def _report(self, faults: Mapping[Source, Exception]) -> None:
-        text = "; ".join(f"{source.address}: {fault}" for source, fault in faults.items())
-        if len(faults) == len(self._sources):
-            raise Unavailable(text)
-        if faults:
-            log.warning("%s", text)
+        def gather(source: Source, deadline: Deadline) -> set[int]:
+            leaf = f"epochs?from={epochs[0]}&to={epochs[-1]}"
+            outcomes = source.json(leaf, deadline, OUTCOME_BYTES * len(epochs))
+            signed = [self.verify(it) for it in outcomes if it["status"] == "signed"]
+            held.update({it.epoch: it for it in signed if it.epoch in epochs})
+            return {it["epoch"] for it in outcomes if it["status"] == "unknown"}
+
+        unknowns = self._sources.ask(gather, lambda: len(held) == len(epochs))
+        doubted = set.intersection(*unknowns) if dispute.has_passed() else set.union(*unknowns)
+        owed = self._first_owed(it for it in epochs if it in doubted and it not in held)
+        return held, epochs.stop if owed is None else owed
+
+    def _first_owed(self, unknown: Iterable[int]) -> int | None:
+        """The first of these epochs that no signed page lists as undecided for good."""
+        undecided: set[int] = set()
+        for epoch in unknown:
+            if epoch not in undecided:
+                undecided = self._undecided_beside(epoch)
+            if epoch not in undecided:
+                return epoch
+        return None
+
+    def _undecided_beside(self, epoch: int) -> set[int]:
+        def ask(source: Source, deadline: Deadline) -> list[int]:
+            pages = source.json(f"pages?from={epoch}&to={epoch}", deadline)
+            return undecided_epochs(self.name, self._key, pages[0]) if pages else []
+
+        try:
+            return {it for listed in self._sources.ask(ask) for it in listed}
+        except Unavailable:
+            return set()
 
 
 def _utc(time: date | str) -> pd.Timestamp:

@@ -1,20 +1,42 @@
-"""One server's answers, bounded in size, and not yet checked."""
+"""One server's answers, bounded in size and in time, and not yet checked."""
 
 import csv
 import json
+import time
 from collections.abc import Iterator
-from http.client import HTTPException
 from typing import Any
 from urllib.error import HTTPError
 from urllib.parse import urlencode, urlsplit
-from urllib.request import urlopen
+from urllib.request import HTTPRedirectHandler, Request, build_opener
 
 from .reading import Outcome
 
 # Twice the longest honest line, which is an array of 1,000 outcomes.
 MAX_LINE_BYTES = 512 * 1024
-# What a server can cause by being down, or by answering anything that it likes.
-FAULTS = (OSError, HTTPException, ValueError, LookupError, TypeError, RecursionError, csv.Error)
+# A long answer gets more time, if it comes at this pace at least.
+LEAST_BYTES_PER_S = 8000
+
+
+class Deadline:
+    """When a source is given up. It earns more time only by what it delivers."""
+
+    def __init__(self, seconds: float) -> None:
+        self.at_s = time.monotonic() + seconds
+
+    def has_passed(self) -> bool:
+        return time.monotonic() >= self.at_s
+
+    def allow_for(self, size_bytes: int) -> None:
+        self.at_s += size_bytes / LEAST_BYTES_PER_S
+
+
+class _SameHost(HTTPRedirectHandler):
+    """A source must not aim the client at other machines."""
+
+    def redirect_request(self, req: Request, *rest: Any) -> Request | None:  # type: ignore[override]
+        if urlsplit(rest[-1]).hostname != urlsplit(req.full_url).hostname:
+            return None
+        return super().redirect_request(req, *rest)
 
 
 class Source:
@@ -25,26 +47,38 @@ class Source:
         self.address = address
         self._url = f"{url.rstrip('/')}/v1/reaches/{reach}"
         self._timeout_s = timeout_s
+        self._opener = build_opener(_SameHost)
 
-    def json(self, leaf: str) -> Any:
-        return json.loads(next(self._lines(leaf), ""))
+    def json(self, leaf: str, deadline: Deadline, expected_bytes: int = 0) -> Any:
+        """Only the bytes that are expected earn time."""
+        return json.loads(next(self._lines(leaf, deadline, expected_bytes), ""))
+
+    def latest(self) -> Outcome:
+        return self.json("latest", Deadline(self._timeout_s))
 
     def events(self) -> Iterator[Outcome]:
-        lines = self._lines("stream")
+        lines = self._lines("stream", Deadline(float("inf")))
         return (json.loads(it.removeprefix("data:")) for it in lines if it.startswith("data:"))
 
-    def history(self, query: dict[str, str]) -> Iterator[Outcome]:
-        return csv.DictReader(self._lines(f"history.csv?{urlencode(query)}"))
+    def history(self, query: dict[str, str], deadline: Deadline) -> Iterator[Outcome]:
+        rows = csv.DictReader(self._lines(f"history.csv?{urlencode(query)}", deadline))
+        if "status" not in (rows.fieldnames or ()):
+            raise ValueError("its answer is not a history")
+        return rows
 
-    def _lines(self, leaf: str) -> Iterator[str]:
+    def _lines(self, leaf: str, deadline: Deadline, expected_bytes: int = 0) -> Iterator[str]:
         try:
-            answer = urlopen(f"{self._url}/{leaf}", timeout=self._timeout_s)
+            answer = self._opener.open(f"{self._url}/{leaf}", timeout=self._timeout_s)
         except HTTPError as refusal:
             raise OSError(f"HTTP {refusal.code}: {refusal.read(300)!r}") from None
         with answer:
             # Unlike readline, read1 raises an error if an answer in chunks is cut short.
             rest = b""
             while chunk := answer.read1(MAX_LINE_BYTES):
+                if deadline.has_passed():
+                    raise TimeoutError("it timed out")
+                deadline.allow_for(min(len(chunk), expected_bytes))
+                expected_bytes = max(0, expected_bytes - len(chunk))
                 *lines, rest = (rest + chunk).split(b"\n")
                 if len(rest) > MAX_LINE_BYTES:
                     raise ValueError("a line of its answer is too long")

@@ -1,0 +1,134 @@
+"""The Python client beside sources that are behind, slow or lying. No basin runs."""
+
+import base64
+import contextlib
+import json
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from itertools import count, islice
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from support.source import KEY_PEM, PERIOD_MS, SECRET, reading
+from support.system import ROOT
+
+sys.path.append(str(ROOT / "clients" / "python"))
+import basin_client  # noqa: E402
+
+# Other tests import the package as pip installs it.
+sys.path.pop()
+for loaded in [it for it in sys.modules if it.startswith("basin_client")]:
+    del sys.modules[loaded]
+
+OK = b"HTTP/1.0 200 OK\r\n\r\n"
+Answer = Callable[[str], Iterator[bytes]]
+Connect = Callable[..., basin_client.Reach]
+
+
+@pytest.fixture
+def connect(tmp_path: Path) -> Iterator[Connect]:
+    def serve(answer: Answer) -> str:
+        class Handler(BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                with contextlib.suppress(ConnectionError):
+                    self.wfile.writelines(answer(self.path.split("?")[0].split("/")[-1]))
+
+        server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+        threading.Thread(target=server.serve_forever, args=[0.05], daemon=True).start()
+        stack.callback(server.shutdown)
+        return f"127.0.0.1:{server.server_port}"
+
+    (key := tmp_path / "r01.pem").write_bytes(KEY_PEM)
+    with contextlib.ExitStack() as stack:
+        yield lambda *answers: basin_client.Reach("r01", key, map(serve, answers), timeout_s=3)
+
+
+def saying(**bodies: list) -> Answer:
+    """Each route gives its bodies in turn, and then the last for ever."""
+
+    def answer(leaf: str) -> Iterator[bytes]:
+        if left := bodies.get(leaf.removesuffix(".csv")):
+            body = left.pop(0) if len(left) > 1 else left[0]
+            text = body if isinstance(body, str) else json.dumps(body)
+            yield OK + (f"data: {text}\n\n" if leaf == "stream" else text).encode()
+
+    return answer
+
+
+def first(number: int, stream: Iterator[Any]) -> list[int]:
+    epochs: Future[list[int]] = Future()
+
+    def take() -> None:
+        epochs.set_result([it.epoch for it in islice(stream, number)])
+
+    threading.Thread(target=take, daemon=True).start()
+    return epochs.result(timeout=60)
+
+
+def marked(epoch: int, status: str) -> list[dict]:
+    return [{"epoch": epoch, "status": status}]
+
+
+def test_a_stream_gives_what_it_missed_though_nothing_more_is_signed(connect: Connect) -> None:
+    relay = saying(stream=marked(9, "missed"), latest=[reading(3, 6500)], epochs=[[reading(2, 1)]])
+    assert first(2, connect(relay).stream(after=1)) == [2, 3]
+
+
+def test_a_stream_waits_for_an_unknown_epoch_though_a_liar_denies_it(connect: Connect) -> None:
+    relay = saying(stream=[reading(3, 1)], epochs=[marked(2, "unknown"), [reading(2, 1)]])
+    liar = saying(epochs=[marked(2, "missed")])
+    assert first(2, connect(liar, relay).stream(after=1)) == [2, 3]
+
+
+@pytest.mark.parametrize(("signed_for", "owed"), [(2, [3]), (1, [2])])
+def test_only_a_genuine_page_ends_the_wait(connect: Connect, signed_for: int, owed: list) -> None:
+    text = "basin page v1\nreach r01\nfirst_epoch 1\nlast_epoch 72\nprevious 00\n"
+    text += f"undecided {signed_for}\nreadings 11\nopinions 0\n"
+    page = {"first_epoch": 1, "last_epoch": 72, "previous": "00", "undecided": [2]}
+    page |= {"readings": "11", "opinions": 0, "stations": []}
+    pages = [{"page": page, "signature": base64.b64encode(SECRET.sign(text.encode())).decode()}]
+    epochs = [marked(2, "unknown"), [reading(2, 1)]]
+    relay = saying(stream=[reading(3, 1)], epochs=epochs, pages=[pages])
+    assert first(1, connect(relay).stream(after=1)) == owed
+
+
+def test_a_replayed_reading_starts_no_stream_in_the_past(connect: Connect) -> None:
+    relay = saying(latest=[reading(50, 1)], stream=[*marked(1, "missed"), reading(51, 1)])
+    assert first(1, connect(relay, saying(stream=[reading(2, 6500)])).stream()) == [51]
+
+
+def dribbling(start: bytes) -> Answer:
+    def answer(_leaf: str) -> Iterator[bytes]:
+        yield start
+        for _ in range(900):
+            time.sleep(0.1)
+            yield b" "
+
+    return answer
+
+
+def test_no_source_hangs_or_crashes_a_call(connect: Connect) -> None:
+    chunk = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n-ffffffffffffffffffff\r\nx"
+    liars = dribbling(OK), dribbling(OK[:-2]), lambda _: iter([chunk])
+    reach = connect(*liars, saying(latest=[reading(3, 1)]))
+    assert first(1, (reach.latest() for _ in count())) == [3]
+
+
+@pytest.mark.parametrize("step", [None, 2])
+def test_a_history_that_no_source_has_whole_is_an_error(connect: Connect, step: int | None) -> None:
+    def relay(status: str) -> Answer:
+        held = "{epoch},{time_ms},{status},{level_mm},{signature}\n".format(**reading(3, 1))
+        header = "epoch,time_ms,status,level_mm,signature\n"
+        return saying(history=[f"{header}2,{2 * PERIOD_MS},{status},,\n{held}"])
+
+    span = "1970-01-01", "1970-01-02", step
+    with pytest.raises(basin_client.Incomplete, match="epoch 2") as error:
+        connect(relay("unknown")).history(*span)
+    assert list(error.value.frame.epoch) == [3]
+    assert list(connect(relay("unknown"), relay("missed")).history(*span).epoch) == [3]

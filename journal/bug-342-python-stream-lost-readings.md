@@ -1,0 +1,13 @@
+# Bug 342: the Python client's stream dropped, withheld or replayed readings
+
+**Found by** an independent test of the relay and its clients.
+
+**How it showed.** It skipped 10 of 21 readings while its relay was catching up. It withheld a crest until another reading was signed. A liar made it start at an old flood.
+
+**Cause.** It took `unknown` for `missed`, filled gaps only after a streamed reading, and began at the first genuine reading of any source.
+
+**Fix.** The stream waits at an `unknown` epoch, unless a signed page lists it as undecided, and `history` raises `Incomplete`. Each connection, and each event without a reading, asks for `latest`. A new stream starts after `latest()`.
+
+**Tests.** `interop/test_python_client.py`.
+
+**Cost.** The client cannot check a `missed`. If sources disagree between that and `unknown`, the stream waits 20 s and then believes `missed`. Waiting longer would let one cut-off relay stop it.
