@@ -138,6 +138,9 @@ def judge_history(judge: Judge, answer: dict, reach: str) -> None:
     def step_of(epoch: int) -> int:
         return world.tick(reach, epoch) // (1000 * int(asked["step"]))
 
+    # Each `unknown` row has been judged above, like any other answer about its epoch.
+    rows = [it for it in rows if it["status"] != "unknown"]
+    epochs = [it["epoch"] for it in rows]
     lost = max((it for it in world.disks[name] if it < answer["t"]), default=0)
     held = [
         it

@@ -7,24 +7,66 @@
 //!
 //! Both are reached once for each start: a reach that is in trouble later must not take its servers
 //! out of service. A reading's `time_ms` then tells its age.
+//!
+//! A relay also steps back while it cannot vouch for a reach: its owner has found a fault, or the
+//! flood alerts have not kept up with the readings.
 
+use std::collections::BTreeMap;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use basin_reading::Epoch;
+use basin_reading::{Epoch, ReachId};
 
-use crate::Archive;
+use crate::{Archive, lock};
 
 /// An outcome may take so long after its deadline.
 const SLACK_MS: u64 = 1000;
+/// Alerts that lag send a cache elsewhere at once. After so long they make the relay unhealthy too.
+const ALERTS_GRACE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Standing {
     was_current: AtomicBool,
     was_whole: AtomicBool,
+    faults: Mutex<BTreeMap<&'static str, String>>,
+    alerts_good_until: Mutex<Option<Instant>>,
+    unopened: Mutex<Vec<Option<ReachId>>>,
 }
 
 impl Archive {
+    /// Why this server cannot vouch for the reach, in words for the public. It replaces the last
+    /// fault on its subject.
+    pub fn set_fault(&self, subject: &'static str, fault: Option<String>) {
+        let mut faults = lock(&self.standing().faults);
+        faults.remove(subject);
+        faults.extend(fault.map(|it| (subject, it)));
+    }
+
+    /// Until when the flood alerts count as up to date. `None` if the server gives none.
+    pub fn set_alerts_good_until(&self, until: Option<Instant>) {
+        *lock(&self.standing().alerts_good_until) = until;
+    }
+
+    /// The other reaches that this process should serve, and cannot. Some may have no known name.
+    pub fn set_unopened_reaches(&self, reaches: Vec<Option<ReachId>>) {
+        *lock(&self.standing().unopened) = reaches;
+    }
+
+    pub(crate) fn unopened_reaches(&self) -> Vec<Option<ReachId>> {
+        lock(&self.standing().unopened).clone()
+    }
+
+    pub(crate) fn fault(&self) -> Option<String> {
+        let stopped =
+            || self.alerts_lag_by(ALERTS_GRACE).then_some("its flood alerts have stopped");
+        lock(&self.standing().faults).values().next().cloned().or_else(|| stopped().map(Into::into))
+    }
+
+    fn alerts_lag_by(&self, lag: Duration) -> bool {
+        lock(&self.standing().alerts_good_until).is_some_and(|it| it + lag <= Instant::now())
+    }
+
     /// Whether it may say which reading is the newest.
     pub fn is_current(&self) -> bool {
         let (status, was_current) = (self.status(), &self.standing().was_current);
@@ -52,12 +94,19 @@ impl Archive {
             || status.copies_no_history
             || self.holds_all_since(self.first_kept());
         was_whole.fetch_or(is_whole, Relaxed);
-        is_whole && !self.is_stranded() && status.caught_up && !status.is_off_duty
+        is_whole
+            && !self.is_stranded()
+            && status.caught_up
+            && !status.is_off_duty
+            && self.fault().is_none()
     }
 
-    /// Whether another server may well know of newer readings.
+    /// Whether another server may well know of newer readings or alerts.
     pub fn is_behind(&self) -> bool {
-        self.is_stranded() || (self.keyed().is_some() && !self.is_current())
+        self.is_stranded()
+            || self.fault().is_some()
+            || self.alerts_lag_by(Duration::ZERO)
+            || (self.keyed().is_some() && !self.is_current())
     }
 
     fn is_stranded(&self) -> bool {
@@ -71,10 +120,18 @@ impl Archive {
         self.holds_all_since(self.store().newest_signed().map_or(0, |(epoch, _)| epoch))
     }
 
+    /// Whether it is in touch, and still copying the history that it is to keep.
+    pub(crate) fn is_copying(&self) -> bool {
+        self.is_current() && !self.is_healthy() && !self.standing().was_whole.load(Relaxed)
+    }
+
+    pub(crate) fn first_not_due(&self) -> Epoch {
+        self.schedule().epoch_at(self.present_ms().saturating_sub(SLACK_MS))
+    }
+
     fn holds_all_since(&self, oldest: Epoch) -> bool {
         let Some(keyed) = self.keyed() else { return false };
-        let not_yet_due = self.schedule().epoch_at(self.present_ms().saturating_sub(SLACK_MS));
-        let due = oldest.max(keyed.first_epoch)..=not_yet_due.saturating_sub(1);
+        let due = oldest.max(keyed.first_epoch)..=self.first_not_due().saturating_sub(1);
         due.is_empty() || self.newest_owed(due).is_none()
     }
 }

@@ -26,6 +26,7 @@ use basin_reading::ReachId;
 use futures_util::future::join_all;
 use tokio::sync::watch;
 
+pub use crate::alerts::AlertMemory;
 use crate::alerts::{Feed, Given, Task};
 pub use crate::config::{AlertStatus, Config, Issuer, Place, ResponseType, Severity, Stage};
 
@@ -43,8 +44,7 @@ pub struct Residents {
 }
 
 impl Residents {
-    /// `http` is the relay's own `host:port`. Alerts are remembered in `dir`, which must outlast the
-    /// archives: nobody else may know the name of a warning that this relay has given.
+    /// `http` is the relay's own `host:port`. Alerts are remembered in `dir`.
     pub fn open(
         config_path: &Path,
         http: &str,
@@ -59,6 +59,7 @@ impl Residents {
 
     /// Likewise, with a configuration that has been checked.
     pub fn new(config: Config, http: &str, dir: &Path, archives: Vec<Archive>) -> Self {
+        let memory = &AlertMemory::new(dir);
         let alerts_revision = Arc::<AtomicU64>::default();
         let reach = |archive: Archive| {
             let (place, given) = (config.place(archive.reach()), watch::Sender::default());
@@ -70,7 +71,7 @@ impl Residents {
         downstream.sort_by_cached_key(|it| listed_at(&it.reach).unwrap_or(usize::MAX));
         let areas = page::divide(downstream);
         let feed = config.alerts.map(|issuer| Feed::new(issuer, http));
-        let task = |reach: &Reach| Task::open(reach.clone(), &config.title, feed.as_ref(), dir);
+        let task = |reach: &Reach| Task::open(reach.clone(), &config.title, feed.as_ref(), memory);
         let tasks = reaches.values().map(task).collect();
         Self {
             tasks,

@@ -1,15 +1,18 @@
 //! The levels through OGC API - Environmental Data Retrieval 1.1, which hydrological tools read.
 //!
 //! There is one collection, whose locations are the reaches. CoverageJSON has no place for signatures,
-//! so these answers are the relay's word.
+//! so these answers are the relay's word. Nor has it one for `unknown`, so a span with a gap is refused.
 
+use std::io;
 use std::iter::{self, once};
 use std::ops::Range;
 use std::sync::Arc;
 
 use axum::extract::{FromRequestParts, State};
+use axum::http::StatusCode;
 use axum::http::header::{CONTENT_TYPE, HOST};
 use axum::http::request::Parts;
+use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use basin_reading::{Degrees, Epoch, Outcome};
@@ -17,8 +20,10 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::answer::{Answer, Cache, Params, Reach, Refusal, parse_time};
-use super::history::{Step, next_step, past};
-use super::{Api, Sharing, in_parts};
+use super::deferring::with_gaps_if;
+use super::history::{Step, newest_lacking, next_step, past};
+use super::turns::in_fallible_parts;
+use super::{Api, Sharing};
 use crate::Archive;
 use crate::dates::{When, timestamp};
 
@@ -245,9 +250,24 @@ async fn series(archive: Archive, query: &Query) -> Answer {
     if !query.f.as_ref().is_none_or(is_offered) {
         return Err(Refusal::bad_request("f must be CoverageJSON: for CSV, ask for history.csv"));
     }
-    let epochs = past(&archive, asked_epochs(&archive, query.datetime.as_deref())?).await?;
+    let mut epochs = past(&archive, asked_epochs(&archive, query.datetime.as_deref())?).await?;
+    while let Some(epoch) = newest_lacking(&archive, &epochs) {
+        if epoch < archive.first_not_due() {
+            let time = timestamp(archive.schedule().tick_ms(epoch));
+            let refusal = Refusal::unavailable(format!(
+                "this relay lacks outcomes of that span, the newest at {time:.3}. Ask another, or ask for \
+                 history.csv, which marks them"
+            ));
+            return Ok(with_gaps_if(true, refusal.into_response()));
+        }
+        epochs.end = epoch;
+    }
+    // CoverageJSON allows no empty axis.
+    if epochs.is_empty() {
+        return Ok(Cache::Never.on(StatusCode::NO_CONTENT));
+    }
     let parts = coverage(archive, epochs, query.step.ms()?);
-    Ok(Cache::Never.on(([(CONTENT_TYPE, COVERAGE_JSON)], in_parts(parts))))
+    Ok(Cache::Never.on(([(CONTENT_TYPE, COVERAGE_JSON)], in_fallible_parts(parts))))
 }
 
 /// CoverageJSON lists all the times and then all the levels, so it goes through the epochs twice.
@@ -255,23 +275,30 @@ fn coverage(
     archive: Archive,
     epochs: Range<Epoch>,
     step_ms: Option<u64>,
-) -> impl Iterator<Item = String> + Send {
+) -> impl Iterator<Item = io::Result<String>> + Send {
     let schedule = archive.schedule();
     let step_ms = step_ms.unwrap_or(0).max(schedule.period_ms);
     let step_of = |epoch| schedule.tick_ms(epoch) / step_ms;
     let count = epochs.clone().next_back().map_or(0, |it| step_of(it) - step_of(epochs.start) + 1);
     let [head, middle, tail] = frame(&archive, count);
     let times = list(archive.clone(), epochs.clone(), step_ms, move |_, part| {
-        part.iter().map(|it| format!("\"{:.3}\"", timestamp(schedule.tick_ms(*it)))).collect()
+        Ok(part.iter().map(|it| format!("\"{:.3}\"", timestamp(schedule.tick_ms(*it)))).collect())
     });
     let levels = list(archive, epochs, step_ms, move |archive, part| {
         let outcomes = match step_ms == schedule.period_ms {
             true => archive.outcomes(part[0]..=part[part.len() - 1]),
             false => part.iter().map(|it| archive.outcome(*it)).collect(),
         };
-        outcomes.into_iter().map(|it| json!(it.and_then(Outcome::level_mm)).to_string()).collect()
+        let value = |(&epoch, outcome): (&Epoch, _)| match outcome {
+            Some(Outcome::Signed { level_mm, .. }) => Ok(level_mm.to_string()),
+            None if archive.page(epoch).is_none_or(|it| !it.page.undecided.contains(&epoch)) => {
+                Err(io::Error::other("an outcome cannot be read"))
+            }
+            Some(Outcome::Missed) | None => Ok("null".into()),
+        };
+        part.iter().zip(outcomes).map(value).collect()
     });
-    once(head).chain(times).chain(once(middle)).chain(levels).chain(once(tail))
+    once(Ok(head)).chain(times).chain(once(Ok(middle))).chain(levels).chain(once(Ok(tail)))
 }
 
 /// The values for the first epoch of each step, in parts, with commas between them.
@@ -279,8 +306,8 @@ fn list(
     archive: Archive,
     mut epochs: Range<Epoch>,
     step_ms: u64,
-    values: impl Fn(&Archive, &[Epoch]) -> Vec<String> + Send,
-) -> impl Iterator<Item = String> + Send {
+    values: impl Fn(&Archive, &[Epoch]) -> io::Result<Vec<String>> + Send,
+) -> impl Iterator<Item = io::Result<String>> + Send {
     iter::from_fn(move || {
         let mut part = Vec::new();
         while part.len() < PART_VALUES && !epochs.is_empty() {
@@ -288,7 +315,7 @@ fn list(
             epochs.start = next_step(&archive, epochs.start, step_ms);
         }
         let separator = if epochs.is_empty() { "" } else { "," };
-        (!part.is_empty()).then(|| values(&archive, &part).join(",") + separator)
+        (!part.is_empty()).then(|| Ok(values(&archive, &part)?.join(",") + separator))
     })
 }
 

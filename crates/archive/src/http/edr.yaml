@@ -30,6 +30,7 @@ paths:
         - $ref: "#/components/parameters/f"
       responses:
         "200": { $ref: "#/components/responses/Coverage" }
+        "204": { description: The span has no epochs. }
         default: { $ref: "#/components/responses/Refusal" }
   /collections/levels/position:
     get:
@@ -42,6 +43,7 @@ paths:
         - $ref: "#/components/parameters/f"
       responses:
         "200": { $ref: "#/components/responses/Coverage" }
+        "204": { description: The span has no epochs. }
         default: { $ref: "#/components/responses/Refusal" }
 
 components:
@@ -64,5 +66,5 @@ components:
       description: A time series, which is null where an epoch has no reading.
       content: { application/prs.coverage+json: { schema: { type: object } } }
     Refusal:
-      description: What is wrong.
+      description: What is wrong. It is a 503 if the relay lacks an outcome of the span.
       content: { application/json: { schema: { type: object, properties: { error: { type: string } } } } }

@@ -10,6 +10,7 @@ use basin_reading::{Epoch, Outcome};
 use serde::Deserialize;
 
 use super::answer::{Answer, Cache, Params, Reach, Refusal, Span, keyed, parse_step};
+use super::deferring::with_gaps_if;
 use super::outcomes::require_current;
 use super::{Api, in_parts};
 use crate::dates::timestamp;
@@ -56,8 +57,16 @@ pub async fn csv(
     let (asked, step_ms) = (span.times()?.epochs(archive.schedule()), step.ms()?);
     let file = format!("attachment; filename=\"{}-history.csv\"", archive.reach());
     let headers = [(CONTENT_TYPE, "text/csv; charset=utf-8".into()), (CONTENT_DISPOSITION, file)];
-    let rows = Rows { epochs: past(&archive, asked).await?, archive, step_ms };
-    Ok(Cache::Never.on((headers, in_parts([HEADER.into()].into_iter().chain(rows)))))
+    let epochs = past(&archive, asked).await?;
+    let has_gaps = newest_lacking(&archive, &epochs).is_some();
+    let rows =
+        [HEADER.into()].into_iter().chain(Rows { epochs, archive, step_ms, in_doubt_until: 0 });
+    Ok(with_gaps_if(has_gaps, Cache::Never.on((headers, in_parts(rows)))))
+}
+
+/// The newest of these epochs that may have a reading which the archive does not hold.
+pub fn newest_lacking(archive: &Archive, epochs: &Range<Epoch>) -> Option<Epoch> {
+    archive.newest_owed(epochs.start..=epochs.clone().next_back()?)
 }
 
 /// The first epoch of the step of Unix time that follows this epoch's.
@@ -72,6 +81,8 @@ struct Rows {
     archive: Archive,
     epochs: Range<Epoch>,
     step_ms: Option<u64>,
+    /// The end of the last step that has had an `unknown` row.
+    in_doubt_until: Epoch,
 }
 
 impl Rows {
@@ -82,15 +93,25 @@ impl Rows {
     }
 
     /// A step nearly always begins with a reading, so it reads one outcome, and more after a failure.
+    /// The first unknown epoch before that reading has a row too, since it may be the true first.
     fn read_steps(&mut self, step_ms: u64) -> Vec<(Epoch, Option<Outcome>)> {
         let (mut firsts, mut spent, mut at_once) = (Vec::new(), 0, 1);
+        let not_due = self.archive.first_not_due();
         while spent < PART_ROWS && !self.epochs.is_empty() {
             spent += at_once;
-            let first =
-                self.read(at_once).find(|(_, it)| matches!(it, Some(Outcome::Signed { .. })));
+            let first = self.read(at_once).find(|(epoch, outcome)| match outcome {
+                Some(Outcome::Signed { .. }) => true,
+                Some(Outcome::Missed) => false,
+                None => (self.in_doubt_until..not_due).contains(epoch),
+            });
             at_once = if first.is_some() { 1 } else { 4 * at_once };
-            if let Some((epoch, _)) = first {
-                self.epochs.start = next_step(&self.archive, epoch, step_ms);
+            let end_of_step = |epoch| next_step(&self.archive, epoch, step_ms);
+            match first {
+                Some((epoch, Some(_))) => self.epochs.start = end_of_step(epoch),
+                Some((epoch, None)) => {
+                    (self.epochs.start, self.in_doubt_until) = (epoch + 1, end_of_step(epoch))
+                }
+                None => {}
             }
             firsts.extend(first);
         }

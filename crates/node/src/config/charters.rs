@@ -91,7 +91,13 @@ impl Charters {
         for (file, why) in &self.faults {
             error!("{} is passed over: {why}", file.display());
         }
-        archives.for_each(|it| it.set_process_warnings("charters", self.warnings()));
+        let named = self.faults.iter().map(|(file, _)| CharterFile::named_for(file));
+        let unopened =
+            Vec::from_iter(named.filter(|it| it.is_none_or(|it| !self.opened.contains_key(&it))));
+        for archive in archives {
+            archive.set_process_warnings("charters", self.warnings());
+            archive.set_unopened_reaches(unopened.clone());
+        }
     }
 
     /// A status is public, so these quote neither a path nor a file's contents.

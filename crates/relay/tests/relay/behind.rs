@@ -20,7 +20,7 @@ use tokio::net::TcpStream;
 use tokio::time::sleep;
 
 use crate::catching_up::group_at;
-use crate::rig::{Group, Node, Rig, eventually};
+use crate::rig::{Group, Node, Rig, RunningRelay, client, eventually};
 
 #[tokio::test]
 async fn a_relay_without_the_key_is_behind_unless_it_reaches_witnesses_that_have_none() {
@@ -31,13 +31,53 @@ async fn a_relay_without_the_key_is_behind_unless_it_reaches_witnesses_that_have
     eventually("it waits for the founding", async || !relay.archive.is_behind()).await;
 }
 
+/// A relay that has caught up on r07.
+async fn current_relay(rig: &mut Rig) -> RunningRelay {
+    rig.start(0..4);
+    let relay = rig.relay();
+    eventually("it catches up", async || relay.archive.is_healthy()).await;
+    relay
+}
+
+async fn health_of(relay: &RunningRelay) -> String {
+    String::from_utf8(client().get(&relay.http, "/healthz").await.unwrap().body.into()).unwrap()
+}
+
+#[tokio::test]
+async fn a_relay_that_cannot_open_a_reach_sends_the_cache_on_for_all_that_covers_it() {
+    let mut rig = Rig::new(Group::unhurried(), 0);
+    let damaged = rig.config.charters[0].with_file_name("r08.toml");
+    std::fs::write(&damaged, "").unwrap();
+    rig.config.charters.push(damaged);
+    let relay = current_relay(&mut rig).await;
+    for (leaf, status) in [("", "403"), ("/r08/latest", "403"), ("/r07/key.pem", "200")] {
+        let answer = answer_to_a_try(&relay.http, &format!("/v1/reaches{leaf}"), "yes").await;
+        assert_eq!(&answer[9..12], status, "{leaf}");
+        assert_eq!(answer.contains("cache-control"), status == "200", "{answer}");
+    }
+    assert!(health_of(&relay).await.contains("r08"));
+}
+
+#[tokio::test]
+async fn a_relay_whose_alerts_have_stopped_sends_the_cache_on() {
+    let mut rig = Rig::new(Group::unhurried(), 0);
+    let relay = current_relay(&mut rig).await;
+    relay.archive.set_alerts_good_until(Some(std::time::Instant::now() - Duration::from_secs(11)));
+    assert_eq!(status_of_a_try(&relay.http, "yes").await, "403");
+    assert!(health_of(&relay).await.contains("alerts have stopped"));
+}
+
 async fn status_of_a_try(address: &str, demand: &str) -> String {
+    answer_to_a_try(address, "/v1/reaches", demand).await[9..12].to_owned()
+}
+
+pub async fn answer_to_a_try(address: &str, path: &str, demand: &str) -> String {
     let (mut socket, mut answer) = (TcpStream::connect(address).await.unwrap(), String::new());
     let headers = format!("Basin-Only-If-Current: {demand}\r\nConnection: close");
-    let request = format!("GET /v1/reaches HTTP/1.1\r\n{headers}\r\n\r\n");
+    let request = format!("GET {path} HTTP/1.1\r\n{headers}\r\n\r\n");
     socket.write_all(request.as_bytes()).await.unwrap();
     socket.read_to_string(&mut answer).await.unwrap();
-    answer[9..12].to_owned()
+    answer
 }
 
 #[tokio::test]

@@ -6,6 +6,7 @@ use basin_archive::wire::OutcomeJson;
 use basin_reading::{Epoch, Outcome, Schedule};
 use serde_json::Value;
 
+use crate::behind::answer_to_a_try;
 use crate::rig::{Group, Node, client};
 
 const SCHEDULE: Schedule = Schedule { period_ms: 5000, phase_ms: 937 };
@@ -54,8 +55,11 @@ async fn the_csv_has_one_row_an_epoch_or_the_first_reading_of_each_step() {
     let all = Vec::from_iter((FIRST..=last).map(|it| (it, status(it).to_owned())));
     assert_eq!(rows(&node, &span).await, all);
     for step in [1, 5, 7, 60, 900, 86_400, u64::MAX] {
-        let mut firsts = Vec::from_iter(all.iter().filter(|it| it.1 == "signed").cloned());
-        firsts.dedup_by_key(|it| SCHEDULE.tick_ms(it.0) / 1000 / step);
+        let mut firsts = Vec::from_iter(all.iter().filter(|it| it.1 != "missed").cloned());
+        let step_of = |epoch| SCHEDULE.tick_ms(epoch) / 1000 / step;
+        firsts.dedup_by(|it, last| {
+            step_of(it.0) == step_of(last.0) && (last.1 == "signed" || it.1 == last.1)
+        });
         assert_eq!(rows(&node, &format!("{span}&step={step}")).await, firsts, "step {step}");
     }
     assert_eq!(rows(&node, &format!("from={0}&to={0}", time(FIRST + 9))).await, all[9..=9]);
@@ -65,6 +69,7 @@ async fn the_csv_has_one_row_an_epoch_or_the_first_reading_of_each_step() {
 #[tokio::test]
 async fn a_coverage_has_as_many_levels_as_times() {
     let (node, last) = (relay(), time(FIRST + EPOCHS - 1));
+    node.record(&Group::on(SCHEDULE).readings(FIRST + 16..=FIRST + 17));
     for (step, count) in [("", 3000), ("&step=1", 3000), ("&step=7", 2143), ("&step=60", 251)] {
         let path = format!("/v1/edr/collections/levels/locations/r07?datetime=../{last}{step}");
         let json: Value = client().get_json(&node.member.http, &path).await.unwrap();
@@ -98,5 +103,37 @@ async fn epochs_takes_times_and_a_wrong_span_is_told_what_is_wrong() {
     ] {
         let error = get(path).await.success().unwrap_err().to_string();
         assert!(error.contains(words) && error.contains("400"), "{path}: {error}");
+    }
+}
+
+#[tokio::test]
+async fn a_coverage_is_never_empty_and_calls_no_lacking_epoch_null() {
+    let node = relay();
+    let span = |first, last| format!("{}/{}", time(FIRST + first), time(FIRST + last));
+    for (span, status) in
+        [(span(0, 15), 200), (span(0, 16), 503), (span(17, 99), 503), ("2001-01-01".into(), 204)]
+    {
+        let path = format!("/v1/edr/collections/levels/locations/r07?datetime={span}");
+        assert_eq!(client().get(&node.member.http, &path).await.unwrap().status, status, "{span}");
+    }
+}
+
+#[tokio::test]
+async fn a_relay_that_is_still_copying_sends_the_cache_on_for_what_it_lacks() {
+    let group = Group::unhurried();
+    let (first, now) = (group.now() - 9, group.now());
+    let mut node = Node::keyed(1, &group, first);
+    node.record(&[group.reading(now)]);
+    node.catch_up();
+    node.serve_with(Limits::node(32), |it| it.for_relay());
+    for (path, demand, status) in [
+        (format!("reaches/r07/epochs/{now}"), "or-final", "200"),
+        (format!("reaches/r07/epochs/{first}"), "or-final", "403"),
+        (format!("reaches/r07/epochs?from={first}&to={now}"), "or-final", "403"),
+        ("reaches/r07/history.csv?from=2001-01-01&to=2999-01-01&step=9".into(), "yes", "403"),
+        ("edr/collections/levels/locations/r07".into(), "yes", "403"),
+    ] {
+        let answer = answer_to_a_try(&node.member.http, &format!("/v1/{path}"), demand).await;
+        assert_eq!(&answer[9..12], status, "{path}");
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::routing::get;
 use basin_archive::wire::OutcomeJson;
-use basin_archive::{Archive, Keyed, Limits, Server, Status, listen};
+use basin_archive::{Archive, Cache, Keyed, Limits, Refusal, Segments, Server, Status, listen};
 use basin_reading::{Epoch, Outcome, ReachId, Schedule};
 use basin_relay::client::{Client, Events};
 use futures_util::future::join_all;
@@ -151,6 +151,10 @@ async fn one_address_cannot_take_all_the_streams_or_downloads() {
 
 /// Serves r01 to r03, of which the first few are behind. Its readings, page and alert are its number.
 fn relay_behind_on(reaches: u16, number: i32, dir: &TempDir) -> String {
+    relay_of(3, reaches, number, dir)
+}
+
+fn relay_of(served: u16, reaches: u16, number: i32, dir: &TempDir) -> String {
     // One schedule for all, so that no relay's epoch is the newer.
     static GROUP: LazyLock<Group> = LazyLock::new(Group::unhurried);
     let group = &*GROUP;
@@ -164,8 +168,12 @@ fn relay_behind_on(reaches: u16, number: i32, dir: &TempDir) -> String {
         archive
     };
     let page = Router::new().route("/", get(async move || number.to_string()));
-    let page = page.route(&format!("/alerts/r03/{number}"), get(async move || number.to_string()));
-    let server = Server::new((1..=3).map(archive), Limits::node(3)).routes(page);
+    let alert = async move |Segments(name): Segments<i32>| match name == number {
+        true => Ok(Cache::ForEver.on(number.to_string())),
+        false => Err(Refusal::not_found("no such alert")),
+    };
+    let page = page.route("/alerts/r03/{name}", get(alert));
+    let server = Server::new((1..=served).map(archive), Limits::node(3)).routes(page);
     let listener = listen("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
     tokio::spawn(server.serve(listener));
@@ -175,7 +183,7 @@ fn relay_behind_on(reaches: u16, number: i32, dir: &TempDir) -> String {
 #[tokio::test]
 async fn a_reach_that_is_behind_at_both_relays_sends_nobody_to_one_that_is_behind_on_all() {
     for (behind, page_of, r03_of) in
-        [([3, 1], 2, 2), ([1, 0], 2, 1), ([1, 1], 1, 1), ([3, 2], 1, 2)]
+        [([3, 1], 2, 2), ([1, 0], 2, 1), ([1, 1], 1, 1), ([3, 2], 2, 2)]
     {
         let dir = TempDir::new().unwrap();
         let [first, second] = [1, 2].map(|it| relay_behind_on(behind[it - 1], it as i32, &dir));
@@ -185,6 +193,41 @@ async fn a_reach_that_is_behind_at_both_relays_sends_nobody_to_one_that_is_behin
         assert_eq!(level_mm, Some(r03_of), "{behind:?}");
         assert_eq!(client().get_json(&nginx.http, "/").await.ok(), Some(page_of), "{behind:?}");
     }
+}
+
+#[tokio::test]
+async fn the_cache_keeps_what_the_second_relay_gives_after_the_first_has_refused() {
+    let dir = TempDir::new().unwrap();
+    let [first, second] = [(3, 1), (0, 2)].map(|(behind, it)| relay_behind_on(behind, it, &dir));
+    let Some(nginx) = Nginx::before_two(&first, &second).await else { return };
+    for path in ["/v1/reaches/r03/latest", "/alerts/r03/2"] {
+        for how in ["MISS", "HIT"] {
+            assert_eq!(client().get(&nginx.http, path).await.unwrap().headers["x-cache"], how);
+        }
+    }
+    let none = client().get(&nginx.http, "/alerts/r03/3").await.unwrap();
+    assert_eq!(none.headers["cache-control"], "no-store");
+}
+
+#[tokio::test]
+async fn a_reach_that_is_behind_at_both_relays_hides_no_other_that_only_the_first_lacks() {
+    let dir = TempDir::new().unwrap();
+    let [first, second] = [(2, 1), (1, 2)].map(|(behind, it)| relay_of(9, behind, it, &dir));
+    let Some(nginx) = Nginx::before_two(&first, &second).await else { return };
+    assert_eq!(client().get_json(&nginx.http, "/").await.ok(), Some(2));
+}
+
+#[tokio::test]
+async fn a_relay_that_has_not_caught_up_gives_way_to_one_with_the_same_readings_that_has() {
+    let Some(pair) = Pair::new().await else { return };
+    for archive in &pair.archives {
+        archive.record(&[pair.group.reading(pair.first)]).unwrap();
+    }
+    pair.cut_off([true, true]);
+    pair.archives[0].publish_status(Status { is_outside: true, ..Status::default() });
+    assert!(!pair.archives[0].is_current());
+    let latest = client().get_json(&pair.nginx.http, "/v1/reaches/r07/latest").await;
+    assert_eq!(latest.ok(), pair.archives[1].latest());
 }
 
 #[tokio::test]

@@ -6,15 +6,21 @@
 //!
 //! A message ends only warnings that this relay has given or has derived from its own readings. A
 //! relay that is behind can name no newer warning, and so cannot end or lower one.
+//!
+//! Nor can new settings, which may be mistyped. A warning by other settings stands until one as severe
+//! replaces it, the river falls below its own stage, or it expires. No all clear is given before.
 
 use std::collections::VecDeque;
 
+use basin_archive::wire::OutcomeJson;
+use basin_reading::Epoch;
 use serde::{Deserialize, Serialize};
 
 use super::common::Common;
 use super::message::{Alert, Document, Heading, RENEW_MS, Settings};
 use crate::AlertStatus::Actual;
-use crate::course::{Course, height};
+use crate::course::{Course, height, level_mm};
+use crate::{Severity, Stage};
 
 const ALERTS_KEPT: usize = 16;
 
@@ -35,6 +41,8 @@ pub struct Moment {
     pub now_ms: u64,
     /// A reading from before this is out of date.
     pub fresh_from_ms: u64,
+    /// The readings before this epoch are on another datum.
+    pub datum_from: Epoch,
 }
 
 impl Given {
@@ -87,7 +95,7 @@ impl Given {
             it.references.is_empty() && Some(it.reading.time_ms) > last_ms && self.was_ever_due(it)
         };
         let first = match self.warning() {
-            Some(warning) => alerts.rposition(|it| it == warning).map(|at| at + 1),
+            Some(warning) => alerts.rposition(|it| it.is(warning)).map(|at| at + 1),
             None => alerts.position(begins_a_later_flood),
         };
         first.unwrap_or(common.alerts.len())
@@ -95,27 +103,54 @@ impl Given {
 
     fn own_alert(&self, settings: &Settings, common: &Common, at: Moment) -> Option<Alert> {
         let (latest, warning) = (self.course.latest?, self.warning());
-        let before = warning.and_then(|it| it.stage.as_ref());
+        let stages = &settings.place.stages;
+        let held = warning.and_then(|it| it.stage.as_ref());
+        // What a test or an exercise has said is no ground for a real message.
+        let before = held.filter(|_| warning.is_some_and(|it| binds(it, settings)));
         let mut stage = self.course.stage(&settings.place);
         // New settings alone lower no warning: that takes a newer reading.
-        if height(stage) < height(before) && warning.is_some_and(|it| it.reading == latest) {
+        let is_lower = |before: &Stage| {
+            severity(stage) < Some(before.severity)
+                || (stages.contains(before) && height(stage) < Some(before.level_mm))
+        };
+        if before.is_some_and(is_lower)
+            && warning.is_some_and(|it| it.reading.time_ms == latest.time_ms)
+        {
             stage = before;
         }
         let must_be_repeated = |it: &Alert| {
             let is_due = at.now_ms.abs_diff(it.heading().sent_ms) >= RENEW_MS;
             // Another relay may have ended it, by a lull among the readings that are lacking.
             let may_be_ended = common.gap_ms > Some(it.reading.time_ms);
-            (is_due && common.warning(settings) != Some(it))
+            (is_due && !common.warning(settings).is_some_and(|common| common.is(it)))
                 || may_be_ended
                 || it.settings != settings.digest()
         };
-        let is_needed = height(stage) != height(before)
+        let may_end = |it: &Alert| may_end(it, settings, latest, stage, at);
+        if stage.is_none() && self.standing(at).any(|it| outranks(it, settings, latest, None, at)) {
+            return None;
+        }
+        let is_left_over =
+            |it: &Alert| !is_by(it, settings) && warning.is_none_or(|last| !last.is(it));
+        let is_needed = stage != held
             || warning.is_some_and(must_be_repeated)
+            || self.standing(at).any(|it| is_left_over(it) && may_end(it))
             || self.has_overlooked_a_warning(common, at);
+        // The river has not fallen below a stage that has been moved, or is on another datum.
+        let before = before.filter(|it| stages.contains(it) || Some(*it) == stage);
         is_needed.then(|| {
-            let references = self.references(settings, common, at);
+            let references = self.references(settings, common, at, may_end);
             settings.write(at.now_ms, latest, [before, stage], references)
         })
+    }
+
+    /// The warnings that it has given, and that have neither expired nor been ended.
+    fn standing(&self, at: Moment) -> impl Iterator<Item = &Alert> {
+        let is_ended =
+            |it: &Alert| self.alerts.iter().any(|by| by.references.contains(it.heading()));
+        self.alerts
+            .iter()
+            .filter(move |it| it.is_warning() && it.is_unexpired(at.now_ms) && !is_ended(it))
     }
 
     /// Whether readings that came late show a warning of the other relays that this one has not ended.
@@ -124,33 +159,87 @@ impl Given {
         let is_earlier = |it: &&Alert| it.heading().sent_ms <= last.reading.time_ms;
         let theirs = newest(common).filter(is_earlier).find(|it| it.is_warning());
         theirs.is_some_and(|theirs| {
-            let names_it = |it: &Alert| it == theirs || it.references.contains(theirs.heading());
+            let names_it = |it: &Alert| it.is(theirs) || it.references.contains(theirs.heading());
             theirs.is_unexpired(at.now_ms)
                 && self.was_ever_due(theirs)
-                && common.course.latest == self.course.latest
+                && common.course.latest.map(|it| it.time_ms)
+                    == self.course.latest.map(|it| it.time_ms)
                 && !self.alerts.iter().any(names_it)
         })
     }
 
     /// Every warning that a consumer may still hold, and that this relay may end.
-    fn references(&self, settings: &Settings, common: &Common, at: Moment) -> Vec<Heading> {
+    fn references(
+        &self,
+        settings: &Settings,
+        common: &Common,
+        at: Moment,
+        may_end: impl Fn(&Alert) -> bool,
+    ) -> Vec<Heading> {
         let known = self.alerts.iter().chain(newest(common));
         let unexpired = known.filter(|it| it.is_warning() && it.is_unexpired(at.now_ms));
-        // A relay that still has the former settings may be keeping that warning by newer readings.
-        let is_fresh = self.course.latest.is_some_and(|it| it.time_ms >= at.fresh_from_ms);
-        let digest = settings.digest();
-        let may_end = |it: &&Alert| is_fresh || it.settings == digest;
-        let ended = unexpired.chain(self.warning()).filter(may_end).map(Alert::heading);
+        let ended = unexpired.chain(self.warning()).filter(|it| may_end(it)).map(Alert::heading);
         // A warning that never expires is named until the all clear, for consumers that were away.
         let named = self.warning().into_iter();
         let named = named.flat_map(|it| it.references.iter().chain([it.heading()]));
         let mut all = Vec::from_iter(ended.chain(named.filter(|it| it.expires_ms.is_none())));
-        // A test or an exercise ends no real warning.
-        all.retain(|it| it.status != Actual || settings.issuer.status == Actual);
+        all.retain(|it| may_name(it, settings));
         all.sort_by_key(|it| (it.sent_ms, &it.name));
         all.dedup();
         all.into_iter().cloned().collect()
     }
+}
+
+fn severity(stage: Option<&Stage>) -> Option<Severity> {
+    stage.map(|it| it.severity)
+}
+
+/// A test or an exercise ends no real warning.
+fn may_name(heading: &Heading, settings: &Settings) -> bool {
+    heading.status != Actual || settings.issuer.status == Actual
+}
+
+fn binds(warning: &Alert, settings: &Settings) -> bool {
+    [Actual, settings.issuer.status].contains(&warning.heading().status)
+}
+
+/// One that carries a former stage through a silence is not.
+fn is_by(warning: &Alert, settings: &Settings) -> bool {
+    warning.settings == settings.digest()
+        && warning.stage.iter().all(|it| settings.place.stages.contains(it))
+}
+
+/// Whether a message of this reading and stage may end that warning.
+fn may_end(
+    warning: &Alert,
+    settings: &Settings,
+    latest: OutcomeJson,
+    stage: Option<&Stage>,
+    at: Moment,
+) -> bool {
+    // A relay that still has the former settings may be keeping that warning by newer readings.
+    let is_fresh = latest.time_ms >= at.fresh_from_ms;
+    may_name(warning.heading(), settings)
+        && (is_fresh || warning.settings == settings.digest())
+        && !outranks(warning, settings, latest, stage, at)
+}
+
+/// Whether that is a graver warning by other settings, whose stage the river is still at.
+fn outranks(
+    warning: &Alert,
+    settings: &Settings,
+    latest: OutcomeJson,
+    stage: Option<&Stage>,
+    at: Moment,
+) -> bool {
+    let reach_mm =
+        level_mm(latest).map(|it| it.saturating_add_unsigned(settings.place.hysteresis_mm));
+    !is_by(warning, settings)
+        && binds(warning, settings)
+        && warning.is_unexpired(at.now_ms)
+        && severity(stage) < severity(warning.stage.as_ref())
+        && warning.reading.epoch >= at.datum_from
+        && reach_mm >= height(warning.stage.as_ref())
 }
 
 /// Newest first. Bounds a message's references, however often the river changes its stage.

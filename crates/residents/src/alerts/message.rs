@@ -2,6 +2,7 @@
 //!
 //! Its identifier ends in a hash of that text and of the relay's settings. So two different messages
 //! never share an identifier, and a relay cannot end a warning by settings that it has never had.
+//! The hash leaves out the reading's signature, since relays may hold different ones that are all valid.
 
 use askama::Template;
 use basin_archive::wire::text::Text;
@@ -65,6 +66,11 @@ impl Alert {
         &self.document.heading
     }
 
+    /// Two copies of one message may differ in the signature of its reading.
+    pub fn is(&self, other: &Self) -> bool {
+        self.heading() == other.heading()
+    }
+
     pub fn is_warning(&self) -> bool {
         self.stage.is_some()
     }
@@ -100,7 +106,8 @@ impl Settings {
         let heading = Heading { name: self.digest(), sender, status, sent_ms, expires_ms };
         let site = public_url.as_deref().map(|it| it.trim_end_matches('/'));
         let mut draft = Draft { settings: self, heading, site, reading, before, stage, references };
-        let name = format!("{}-{}", reading.epoch, hex::encode(&hash(&draft.to_string())[..8]));
+        let name =
+            format!("{}-{}", reading.epoch, hex::encode(&hash(&draft.without_signature())[..8]));
         let entry_id = urn(&name);
         draft.heading.name = name;
         draft.finish(entry_id, self.digest())
@@ -138,6 +145,12 @@ impl Draft<'_> {
         let Self { heading, reading, stage, references, .. } = self;
         let document = Document { heading, entry_id, title, summary, xml };
         Alert { document, reading, stage: stage.cloned(), settings, references }
+    }
+
+    fn without_signature(&self) -> String {
+        let text = self.to_string();
+        let Verdict::Signed { signature, .. } = self.reading.verdict else { return text };
+        text.replace(&signature.to_text(), "")
     }
 
     fn severity(&self) -> Severity {

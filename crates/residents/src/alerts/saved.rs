@@ -40,15 +40,11 @@ pub fn load(path: &Path, settings: &Settings, site: &str, now_ms: u64) -> Given 
     })
 }
 
-/// An alert is served even if it cannot be saved: a full disk must not silence a flood warning.
-pub fn save(path: &Path, given: &Given) {
-    let write = || {
-        let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
-        file.write_all(with_checksum(&serde_json::to_string(given)?).as_bytes())?;
-        file.as_file().sync_all()?;
-        io::Result::Ok(file.persist(path)?)
-    };
-    if let Err(error) = write() {
-        tracing::error!(path = %path.display(), %error, "cannot save the alerts");
-    }
+pub fn save(path: &Path, given: &Given) -> io::Result<()> {
+    let dir = path.parent().unwrap_or(path);
+    let mut file = tempfile::NamedTempFile::new_in(dir)?;
+    file.write_all(with_checksum(&serde_json::to_string(given)?).as_bytes())?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    fs::File::open(dir)?.sync_all()
 }

@@ -327,3 +327,23 @@ fn in_whatever_order_the_readings_come_the_warning_that_stands_is_the_true_one()
         assert_eq!(stages, truth, "{past:?} in the order {order:?}, then {present}");
     }
 }
+
+/// In a slow epoch two coordinators may each finish a signature.
+#[test]
+fn a_relay_ends_the_warning_of_one_that_holds_another_signature_of_its_reading() {
+    let (mut one, mut other) = (Relay::steady(10), Relay::steady(11));
+    let signature = Signature::from_bytes(&[8; 64]);
+    one.archive.record(&[(FIRST + 10, Outcome::Signed { level_mm: MAJOR_MM, signature })]).unwrap();
+    let mut consumer = Consumer::default();
+    assert_eq!(consumer.poll(&mut one, 10), [MAJOR]);
+    // So does the same relay, once it has fetched that reading anew.
+    let mut emptied = Relay::steady(11);
+    emptied.start_with(one.watcher.given.clone(), EXAMPLE, 11);
+    let ends = [&mut other, &mut emptied].map(|relay| {
+        relay.learn(11..12, CALM_MM);
+        relay.run(11);
+        relay.watcher.given.documents().last().unwrap().xml.clone()
+    });
+    assert_eq!(element(&ends[0], "references"), full_name(&consumer.standing[0]));
+    assert_eq!(ends[0], ends[1]);
+}

@@ -12,6 +12,8 @@ const PATIENCE_MS: u64 = 4000;
 
 pub struct Watcher {
     pub given: Given,
+    /// Whether the alerts have taken account of any reading since the start.
+    pub has_judged: bool,
     settings: Settings,
     archive: Archive,
     common: Option<Common>,
@@ -25,7 +27,16 @@ impl Watcher {
     pub fn new(settings: Settings, archive: Archive, mut given: Given, clock_ms: u64) -> Self {
         given.configure(&settings, clock_ms);
         let (common, waiting_since_ms) = (None, None);
-        Self { given, settings, archive, common, waiting_since_ms, derived_ms: 0, news_ms: 0 }
+        Self {
+            given,
+            has_judged: false,
+            settings,
+            archive,
+            common,
+            waiting_since_ms,
+            derived_ms: 0,
+            news_ms: 0,
+        }
     }
 
     /// Blocks while it reads the disk.
@@ -34,14 +45,19 @@ impl Watcher {
         let (latest, stale_ms) = (archive.latest(), stale_after_ms(archive));
         // A reading proves that its time has come, whatever a slow clock says.
         let now_ms = latest.map_or(0, |it| it.time_ms).max(clock_ms);
-        let at = Moment { now_ms, fresh_from_ms: now_ms.saturating_sub(stale_ms) };
+        let epochs = settings.place.stage_epochs(archive);
+        let at = Moment {
+            now_ms,
+            fresh_from_ms: now_ms.saturating_sub(stale_ms),
+            datum_from: epochs.start,
+        };
         if uptime_ms < PATIENCE_MS && latest.is_none_or(|it| it.time_ms < at.fresh_from_ms) {
             return;
         }
-        let epochs = settings.place.stage_epochs(archive);
         given.course = given.course.within(&epochs);
         self.common.take_if(|it| it.course != it.course.within(&epochs));
         let Some(latest) = latest.filter(|it| epochs.contains(&it.epoch)) else {
+            self.has_judged |= latest.is_some();
             return given.update(settings, &Common::default(), at);
         };
 
@@ -78,5 +94,6 @@ impl Watcher {
         let renewed_ms = warning.map_or(0, |it| it.heading().sent_ms).min(now_ms);
         common.renew_until(settings, if is_silent { now_ms } else { renewed_ms });
         given.update(settings, common, at);
+        self.has_judged = true;
     }
 }

@@ -64,7 +64,7 @@ async fn relays_without_a_public_address_give_the_same_atom_ids() {
     let (mut relay, config) = (Relay::steady(20), EXAMPLE.replace("public_url", "#"));
     relay.start_with(Given::default(), &config, 19);
     relay.run(19);
-    saved::save(&relay.file(), &relay.watcher.given);
+    saved::save(&relay.file(), &relay.watcher.given).unwrap();
     let mut ids = Vec::new();
     for http in ["one:1", "two:2"] {
         let feed = get(&relay.open(&config, http).unwrap(), "/alerts.atom", 200).await;
@@ -92,7 +92,7 @@ fn saved_alerts_come_back_whole_though_the_clock_is_behind_them() {
     let mut relay = Relay::steady(20);
     relay.run(19);
     let given = relay.watcher.given.clone();
-    saved::save(&relay.file(), &given);
+    saved::save(&relay.file(), &given).unwrap();
     relay.reload(0);
     assert_eq!(relay.watcher.given, given);
 }
@@ -101,7 +101,7 @@ fn saved_alerts_come_back_whole_though_the_clock_is_behind_them() {
 fn a_damaged_digit_on_the_disk_forges_no_alert() {
     let (mut relay, mut consumer) = (Relay::steady(20), Consumer::default());
     consumer.poll(&mut relay, 19);
-    saved::save(&relay.file(), &relay.watcher.given);
+    saved::save(&relay.file(), &relay.watcher.given).unwrap();
     let damaged = fs::read_to_string(relay.file()).unwrap().replace("6500", "2500");
     fs::write(relay.file(), &damaged).unwrap();
     relay.reload(20);
@@ -146,4 +146,14 @@ fn a_real_warning_of_format_5_expires_though_the_upgraded_relay_gives_only_tests
     assert_eq!(consumer.poll(&mut relay, 109), [MAJOR], "a test has ended a real warning");
     assert_eq!(element(&consumer.standing[0], "status"), "Actual");
     assert_eq!(consumer.poll(&mut relay, 110), NONE);
+}
+
+#[test]
+fn a_slow_clock_that_no_witness_corrects_dates_nothing_before_the_last_renewal() {
+    let mut relay = Relay::steady(11);
+    relay.run(19);
+    let mut last = relay.watcher.given.alerts.pop_back().unwrap();
+    last.document.heading.sent_ms = relay.archive.present_ms() + 6_000_000;
+    let now_ms = crate::alerts::time_ms(&relay.archive, Some(&last), 5000);
+    assert_eq!(now_ms, last.heading().sent_ms + 5000);
 }

@@ -19,7 +19,7 @@ fn lower_stages_raise_no_alert_for_the_past() {
 #[test]
 fn each_change_in_a_flood_and_its_undoing_leave_one_warning_by_the_new_settings() {
     for (old, new, clue) in [
-        ("level_mm = 6000", "level_mm = 7000", ">Mill Bridge: Flood<"),
+        ("level_mm = 6000", "level_mm = 6400", "stage of 6.40 m"),
         ("Major flood", "Great flood", "Great flood"),
         ("Go to high ground", "Leave", "Leave now."),
         ("floods@", "alerts@", "<sender>alerts@"),
@@ -90,15 +90,65 @@ fn a_relay_that_is_cut_off_lowers_no_warning_by_new_levels() {
     assert!(consumer.poll(&mut Relay::steady(31), 30).contains(&MAJOR));
 }
 
-/// A limit: the changed relay has a reading as new as any, so its word ends the shared warning.
+/// No stage is left below the level of a major flood.
+fn mistyped() -> String {
+    EXAMPLE.replace("level_mm = ", "level_mm = 1")
+}
+
 #[test]
-fn a_warning_that_a_changed_relay_has_lowered_returns_with_the_others_next_renewal() {
-    let (mut changed, mut consumer) = (Relay::steady(20), Consumer::default());
-    consumer.poll(&mut changed, 19);
-    changed.restart(&EXAMPLE.replace("level_mm = 6000", "level_mm = 7000"), 20);
-    consumer.poll(&mut changed, 20);
-    assert_eq!(consumer.poll(&mut Relay::steady(40), 39), ["Mill Bridge: Flood"]);
-    assert!(consumer.poll(&mut Relay::steady(41), 40).contains(&MAJOR));
+fn higher_stages_end_no_warning_until_the_river_falls_or_they_are_undone() {
+    let one_higher = EXAMPLE.replace("level_mm = 6000", "level_mm = 7000");
+    for (config, left) in [(one_higher, &[MAJOR, "Mill Bridge: Flood"][..]), (mistyped(), &[MAJOR])]
+    {
+        for (flood_end, is_undone) in [(11, false), (20, false), (20, true)] {
+            let (mut relay, mut consumer) = (Relay::steady(flood_end), Consumer::default());
+            consumer.poll(&mut relay, flood_end - 1);
+            relay.restart(&config, flood_end);
+            consumer.poll(&mut relay, flood_end);
+            relay.learn(flood_end..22, MAJOR_MM);
+            assert_eq!(consumer.poll(&mut relay, 21), left);
+            assert!(consumer.messages.values().all(|it| !it.contains("AllClear")));
+            if is_undone {
+                relay.restart(EXAMPLE, 22);
+                assert_eq!(consumer.poll(&mut relay, 22), [MAJOR]);
+            }
+            relay.learn(22..24, 4500);
+            assert!(!consumer.poll(&mut relay, 23).contains(&MAJOR));
+            relay.learn(24..25, CALM_MM);
+            assert_eq!(consumer.poll(&mut relay, 24), NONE);
+        }
+    }
+}
+
+#[test]
+fn a_false_alarm_whose_stages_are_corrected_expires_and_then_gets_its_all_clear() {
+    let (mut relay, mut consumer) = (Relay::steady(20), Consumer::default());
+    consumer.poll(&mut relay, 19);
+    relay.restart(&mistyped(), 20);
+    for minute in 20..130 {
+        relay.learn(minute..minute + 1, MAJOR_MM);
+        assert_eq!(consumer.poll(&mut relay, minute).len(), usize::from(minute < 100));
+    }
+    assert_eq!(consumer.sent_minutes(), [10, 100]);
+}
+
+#[test]
+fn an_exercise_in_a_silent_reach_does_not_become_a_real_warning() {
+    let (mut relay, mut consumer) = (Relay::steady(11), Consumer::default());
+    relay.restart(&EXAMPLE.replacen("Actual", "Exercise", 1), 11);
+    assert_eq!(consumer.poll(&mut relay, 11), [MAJOR]);
+    relay.restart(&mistyped(), 30);
+    consumer.poll(&mut relay, 30);
+    assert!(!statuses(&consumer).contains(&"Actual"));
+}
+
+#[test]
+fn lower_stages_raise_the_warning_of_a_silent_reach() {
+    let (mut relay, mut consumer) = (Relay::steady(10), Consumer::default());
+    relay.learn(10..11, 4500);
+    assert_eq!(consumer.poll(&mut relay, 10), ["Mill Bridge: Flood"]);
+    relay.restart(&EXAMPLE.replace("= 4000", "= 3500").replace("= 6000", "= 3900"), 20);
+    assert!(consumer.poll(&mut relay, 20).contains(&MAJOR));
 }
 
 #[test]

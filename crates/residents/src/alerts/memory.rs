@@ -1,0 +1,68 @@
+//! Keeps the alerts that a relay has given: in memory across a reload, and on disk across a restart.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use basin_reading::ReachId;
+use tokio::sync::{Notify, watch};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use super::{Given, Settings, saved};
+use crate::Reach;
+
+const RETRY_EVERY: Duration = Duration::from_secs(1);
+
+/// Clones share everything.
+#[derive(Clone)]
+pub struct AlertMemory {
+    dir: PathBuf,
+    given: Arc<Mutex<BTreeMap<ReachId, watch::Receiver<Given>>>>,
+    /// One file is written at a time. So a stalled disk holds one thread, and no write overtakes another.
+    turn: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl AlertMemory {
+    /// `dir` must outlast the archives: nobody else may know the name of a warning that this relay
+    /// has given.
+    pub fn new(dir: &Path) -> Self {
+        Self { dir: dir.into(), given: Arc::default(), turn: Arc::default() }
+    }
+
+    fn path(&self, reach: &Reach) -> PathBuf {
+        self.dir.join(format!("alerts-{}.json", reach.place.reach))
+    }
+
+    /// What has been given so far. The file is read only once, since it may lack the newest alerts.
+    pub(crate) fn recall(&self, reach: &Reach, settings: &Settings, site: &str) -> Given {
+        let mut given = self.given.lock().unwrap_or_else(PoisonError::into_inner);
+        match given.insert(reach.place.reach, reach.given.subscribe()) {
+            Some(before) => before.borrow().clone(),
+            None => saved::load(&self.path(reach), settings, site, reach.archive.present_ms()),
+        }
+    }
+
+    /// An alert is served even if it cannot be saved: a full disk must not silence a flood warning.
+    pub(crate) async fn keep_saving(&self, reach: &Reach, unsaved: &Notify) {
+        loop {
+            unsaved.notified().await;
+            if let Err(error) = self.save(reach).await {
+                tracing::error!(path = %self.path(reach).display(), %error, "cannot save the alerts");
+                let warning = "the flood alerts cannot be saved: the log says why".into();
+                reach.archive.set_process_warnings("alerts", vec![warning]);
+                while self.save(reach).await.is_err() {
+                    sleep(RETRY_EVERY).await;
+                }
+            }
+            reach.archive.set_process_warnings("alerts", Vec::new());
+        }
+    }
+
+    async fn save(&self, reach: &Reach) -> std::io::Result<()> {
+        let turn = self.turn.clone().lock_owned().await;
+        let (path, given) = (self.path(reach), reach.given.borrow().clone());
+        spawn_blocking(move || (saved::save(&path, &given), turn).0).await?
+    }
+}
