@@ -25,10 +25,15 @@ pub fn bind<T>(address: &str, bind: impl Fn(SocketAddr) -> io::Result<T>) -> Res
             None => {}
         }
         let found = address.to_socket_addrs().map(Vec::from_iter).unwrap_or_default();
-        let is_ipv6_only = !found.is_empty() && found.iter().all(SocketAddr::is_ipv6);
-        let any: IpAddr =
-            if is_ipv6_only { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
-        anyhow::Ok(bind((any, port).into())?)
+        let [v4, both] = [IpAddr::from(Ipv4Addr::UNSPECIFIED), Ipv6Addr::UNSPECIFIED.into()]
+            .map(|any| SocketAddr::from((any, port)));
+        if found.iter().any(SocketAddr::is_ipv4) {
+            return Ok(bind(v4)?);
+        }
+        // A name that does not resolve just now may be of either version.
+        anyhow::Ok(
+            bind(both).or_else(|error| if found.is_empty() { bind(v4) } else { Err(error) })?,
+        )
     };
     attempt().with_context(|| format!("cannot listen on {address}"))
 }
@@ -52,5 +57,13 @@ mod tests {
         };
         assert!(bind("203.0.113.9:7000", only_any).is_ok());
         assert!(bind("[::1]:7000", only_any).is_err());
+    }
+
+    #[test]
+    fn a_name_that_does_not_resolve_is_bound_for_both_versions_if_there_are_both() {
+        // No name server is asked for a name with a zero in it.
+        let only_v4 = |it: SocketAddr| it.is_ipv4().then_some(it).ok_or(io::Error::other("none"));
+        assert_eq!(bind("w\0:7000", Ok).unwrap().to_string(), "[::]:7000");
+        assert_eq!(bind("w\0:7000", only_v4).unwrap().to_string(), "0.0.0.0:7000");
     }
 }

@@ -6,7 +6,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 
 use basin_transport::MAX_PACKET_BYTES;
-use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg};
+use nix::sys::socket::{MsgFlags, MultiHeaders, RecvMsg, SockaddrStorage, recvmmsg};
 use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, SocketAddrAny, sendmmsg};
 use tracing::debug;
 
@@ -19,14 +19,24 @@ thread_local! {
 
 /// Hands over up to [`PACKETS`] that are waiting, and returns how many those were.
 pub fn receive(socket: &UdpSocket, mut take: impl FnMut(SocketAddr, &[u8])) -> usize {
-    ROOM.with_borrow_mut(|(headers, buffers)| {
+    receive_into(None, socket, |source, packet, _| take(source, packet))
+}
+
+/// Likewise, with `headers` that have room for what the system says of each packet.
+pub fn receive_into(
+    headers: Option<&mut MultiHeaders<SockaddrStorage>>,
+    socket: &UdpSocket,
+    mut take: impl FnMut(SocketAddr, &[u8], &RecvMsg<SockaddrStorage>),
+) -> usize {
+    ROOM.with_borrow_mut(|(bare, buffers)| {
+        let headers = headers.unwrap_or(bare);
         let mut slices = Vec::from_iter(buffers.iter_mut().map(|it| [IoSliceMut::new(it)]));
         let came = recvmmsg(socket.as_raw_fd(), headers, &mut slices, MsgFlags::MSG_DONTWAIT, None);
         let mut count = 0;
         for packet in came.into_iter().flatten() {
             count += 1;
             if let Some(source) = packet.address.as_ref().and_then(plain) {
-                take(source, packet.iovs().next().unwrap_or_default());
+                take(source, packet.iovs().next().unwrap_or_default(), &packet);
             }
         }
         count
@@ -39,14 +49,22 @@ fn plain(address: &SockaddrStorage) -> Option<SocketAddr> {
     address.as_sockaddr_in().map(|it| (it.ip(), it.port()).into()).or_else(v6)
 }
 
-/// `own` is the socket's address. A packet that the system refuses is lost like any other.
-pub fn send(socket: &UdpSocket, own: SocketAddr, packets: &[(SocketAddr, Vec<u8>)]) {
-    let mapped = |to| match to {
+/// How a socket at `own` spells this address.
+pub fn mapped(to: SocketAddr, own: SocketAddr) -> SocketAddr {
+    match to {
         SocketAddr::V4(to) if own.is_ipv6() => (to.ip().to_ipv6_mapped(), to.port()).into(),
         _ => to,
-    };
+    }
+}
+
+/// `own` is the socket's address. A packet that the system refuses is lost like any other.
+pub fn send(socket: &UdpSocket, own: SocketAddr, packets: &[(SocketAddr, Vec<u8>)]) {
     let mut parts = Vec::from_iter(packets.iter().map(|(to, packet)| {
-        (SocketAddrAny::from(mapped(*to)), [IoSlice::new(packet)], SendAncillaryBuffer::default())
+        (
+            SocketAddrAny::from(mapped(*to, own)),
+            [IoSlice::new(packet)],
+            SendAncillaryBuffer::default(),
+        )
     }));
     let mut headers = Vec::from_iter(
         parts.iter_mut().map(|(to, slices, control)| MMsgHdr::new_with_addr(to, slices, control)),
