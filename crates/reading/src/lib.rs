@@ -43,7 +43,7 @@ pub use reading::{GenuineReading, Message, Outcome, Reading, SignedReading};
 #[cfg(feature = "roster")]
 pub use report::{Report, SignedReport, bound_mm};
 #[cfg(feature = "roster")]
-pub use roster::{Annex, ChainPosition, Member, NodeKey, Recovered, Roster, Settings};
+pub use roster::{Annex, ChainPosition, Member, NodeKey, Recovered, Roster, Settings, is_word};
 pub use schedule::{Epoch, Schedule};
 #[cfg(feature = "roster")]
 pub use scorecard::{Fault, Grade, Score, Scorecard};

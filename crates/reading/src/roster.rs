@@ -89,7 +89,8 @@ impl Member {
     }
 }
 
-pub(crate) fn is_word(field: &str) -> bool {
+/// Whether a roster could have this as a name or an address.
+pub fn is_word(field: &str) -> bool {
     const MAX_FIELD_BYTES: usize = 255;
     (1..=MAX_FIELD_BYTES).contains(&field.len()) && field.bytes().all(|it| it.is_ascii_graphic())
 }

@@ -23,10 +23,17 @@ pub struct ReportsJson {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReportJson {
+    #[serde(deserialize_with = "name")]
     pub station: String,
     pub level_mm: i32,
     #[serde(with = "text")]
     pub signature: Signature,
+}
+
+/// Reports are kept until they can be judged, so their size must be bounded before that.
+fn name<'de, D: serde::Deserializer<'de>>(input: D) -> Result<String, D::Error> {
+    let name = Some(String::deserialize(input)?).filter(|it| basin_reading::is_word(it));
+    name.ok_or_else(|| serde::de::Error::custom("no station can have this name"))
 }
 
 /// A stream's `report` event.
@@ -63,5 +70,14 @@ impl ReportJson {
     pub fn check(&self, voucher: &Voucher, epoch: Epoch) -> Result<SignedReport, BadReport> {
         let report = self.signed_by(voucher.station_key(&self.station).ok_or(BadReport::Unlisted)?);
         report.verify(voucher.charter, epoch).map(|()| report).map_err(|_| BadReport::Forged)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_name_that_no_roster_could_have_is_refused() {
+        let parse = |bytes| super::name(serde_json::json!("s".repeat(bytes))).is_ok();
+        assert_eq!([0, 255, 256, 380_000].map(parse), [false, true, false, false]);
     }
 }
