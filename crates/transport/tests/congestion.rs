@@ -55,6 +55,7 @@ struct Basin {
     link: [Bottleneck; 2],
     /// For each reach, in each direction.
     packets_per_s: f64,
+    largest_packet_bytes: usize,
     epochs: usize,
     served_in: Vec<Option<usize>>,
     epoch: Epoch,
@@ -86,7 +87,17 @@ impl Basin {
         }));
         let (due_at, served_in) = (vec![Some(now); nodes.len()], vec![None; nodes.len()]);
         let (link, epoch) = Default::default();
-        Self { now, nodes, due_at, link, packets_per_s, epochs: 0, served_in, epoch }
+        Self {
+            now,
+            nodes,
+            due_at,
+            link,
+            packets_per_s,
+            largest_packet_bytes: usize::MAX,
+            epochs: 0,
+            served_in,
+            epoch,
+        }
     }
 
     fn run_epoch(&mut self) -> Epoch {
@@ -167,7 +178,8 @@ impl Basin {
             };
             self.epoch.offered.entry(kind).or_default()[direction] += 1;
             let queue = &mut self.link[direction].queue;
-            if queue.len() < room as usize {
+            let fits = direction == 0 || packet.len() <= self.largest_packet_bytes;
+            if fits && queue.len() < room as usize {
                 queue.push_back((from, usize::from(to.port()) - 1, packet));
             }
         }
@@ -181,4 +193,13 @@ fn a_crowd_on_a_full_link_is_mostly_served_in_three_epochs_and_stays_connected()
     assert!(epochs[2].served >= stations * 2 / 3);
     assert!(epochs[9].served >= stations * 97 / 100);
     assert!(basin.connections() <= stations * 5 / 4);
+}
+
+#[test]
+fn stations_whose_handshakes_failed_in_a_crowd_do_not_sit_out_their_wait() {
+    let mut basin = Basin { largest_packet_bytes: 100, ..Basin::new(10_000.0) };
+    (0..18).for_each(|_| assert_eq!(basin.run_epoch().served, 0));
+    basin.largest_packet_bytes = usize::MAX;
+    (0..3).for_each(|_| _ = basin.run_epoch());
+    assert!(basin.connections() >= REACHES * STATIONS * 99 / 100);
 }
