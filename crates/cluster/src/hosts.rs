@@ -44,7 +44,17 @@ pub fn pack_newcomer(layout: &Layout, name: &str) -> Result<PathBuf> {
     Ok(to)
 }
 
-/// Likewise for a process that has a new address. It brings its own identity and configuration.
+/// If this newcomer has a pack, has `up` on its host pass over the witnesses that are `lost`. Their
+/// directories may still be there, and a recovery rests on their staying stopped.
+pub fn mark_as_lost(layout: &Layout, newcomer: &str, lost: &[String]) -> Result<()> {
+    let pack = layout.newcomer(newcomer);
+    for name in lost.iter().filter(|_| pack.exists()) {
+        write_text(&place_in(&pack, layout, &layout.lost(&name.to_lowercase()))?, "")?;
+    }
+    Ok(())
+}
+
+/// Like [`pack_newcomer`], for a process that has a new address. It brings its own identity and configuration.
 pub(crate) fn pack_move(layout: &Layout, plan: &Plan, site: &Site) -> Result<PathBuf> {
     let (name, to) = (&site.name, layout.mover(&site.name));
     create_dir(&place_in(&to, layout, &layout.home(name))?)?;

@@ -62,6 +62,7 @@ pub fn up(layout: &Layout, launch: &Launch) -> Result<Started> {
     // A newcomer that `swap` started on this host lives in the operator's directory.
     sites.retain(|site| plan.only_host.is_none() || layout.home(&site.name).exists());
     sites.retain(|site| launch.names.is_some() || !is_gone_for_good(layout, &plan, &site.name));
+    sites.retain(|site| !layout.lost(&site.name).exists());
     let names = Vec::from_iter(sites.iter().map(|site| site.name.clone()));
     let running = names.iter().filter_map(|name| Running::find(layout, name));
     process::stop(running.filter(Running::is_doomed).collect())?;

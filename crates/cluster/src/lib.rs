@@ -19,7 +19,7 @@ mod residents;
 mod river;
 
 pub use blueprint::{Blueprint, Timing, read_hosts};
-pub use hosts::pack_newcomer;
+pub use hosts::{mark_as_lost, pack_newcomer};
 pub use launch::{Launch, Started, add_kept_rosters, down, up};
 pub use layout::Layout;
 pub use manifest::{Manifest, Process};

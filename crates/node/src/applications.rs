@@ -41,6 +41,12 @@ impl Application {
     pub const PATH: &str = "/v1/applications";
     /// A site sends it again so often. A witness forgets it once three in a row have not come.
     pub const RENEWAL: Duration = Duration::from_secs(30);
+
+    /// Its size counts as the list shows it, which may be longer than it was sent.
+    fn is_well_formed(&self) -> bool {
+        let is_short = serde_json::to_vec(self).is_ok_and(|it| it.len() <= MAX_APPLICATION_BYTES);
+        is_short && self.entry.check().is_ok()
+    }
 }
 
 /// Clones share the list.
@@ -103,7 +109,7 @@ async fn take(
 ) -> Result<StatusCode, Refusal> {
     let bytes = timeout(BODY_WAIT, to_bytes(body, MAX_APPLICATION_BYTES)).await.ok();
     let application = bytes.and_then(|it| Json::<Application>::from_bytes(&it.ok()?).ok());
-    let Some(Json(application)) = application.filter(|it| it.entry.check().is_ok()) else {
+    let Some(Json(application)) = application.filter(|it| it.is_well_formed()) else {
         let form =
             format!("an application is a tag and an entry, in {MAX_APPLICATION_BYTES} bytes");
         return Err(Refusal::bad_request(form));
@@ -134,6 +140,16 @@ mod tests {
         (0..3000).for_each(|number| add(&mut list, 1 + number % 20, number, now));
         assert_eq!(list.0.len(), MAX_APPLICATIONS);
         assert_eq!(list.0.iter().filter(|it| it.1.entry.name.starts_with("r01")).count(), 30);
+    }
+
+    #[test]
+    fn an_application_is_measured_as_the_list_shows_it() {
+        let is_taken = |tag_bytes| {
+            let terse = format!(r#"["{}",["x","{}"]]"#, "0".repeat(tag_bytes), "11".repeat(32));
+            assert!(terse.len() <= MAX_APPLICATION_BYTES);
+            serde_json::from_str::<Application>(&terse).unwrap().is_well_formed()
+        };
+        assert_eq!([32, 400].map(is_taken), [true, false]);
     }
 
     #[test]

@@ -17,13 +17,14 @@ use serde::{Deserialize, Serialize};
 
 use super::recover::RecoveryOrder;
 use super::register::Register;
+use super::succession::Succession;
 
-const HEADER: &[u8] = b"basin orders v1\n";
+const HEADER: &[u8] = b"basin orders v2\n";
 
 #[derive(Serialize, Deserialize)]
 pub enum Bundle {
-    Plan(Vec<(Chain, List)>),
-    Orders(Vec<(Chain, Signed<List>)>),
+    Plan(Vec<(Chain, List, Succession)>),
+    Orders(Vec<(Chain, Succession, Signed<List>)>),
     Found(Chain, Signed<Waiver>),
     Evidence(Vec<(Chain, Evidence)>),
     Recovery(Vec<RecoveryOrder>),

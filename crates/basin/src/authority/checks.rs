@@ -23,9 +23,16 @@ pub fn check(lists: &[(Register, List)], others: &[Register]) -> Result<Vec<Stri
         let outcome = list.preview(register.rosters());
         let outcome = outcome.with_context(|| format!("the list for {reach} is refused"))?;
         warnings.extend(warn_of_delta(&register.newest(), &outcome));
-        warnings.extend(warn_of_tolerance(&register.newest(), &outcome));
+        warnings.extend(warn_of_tolerance(Some(&register.newest()), &outcome));
         warnings.extend(calibrations::check(&register.newest(), &outcome)?);
         check_holders(list, &outcome)?;
+        // A new key ends the list at once, and with it the word to erase without anybody.
+        ensure!(
+            list.without.is_empty()
+                || outcome.settings.authority == register.newest().settings.authority,
+            "a new authority's key would end the `retire` of {reach} before the old shares are erased. \
+             Order the two one after the other. A `cancel` row drops a `retire` of an earlier list"
+        );
         check_addresses(Some(&register.newest()), &outcome)?;
         for station in new_stations(list) {
             check_home(station, register, lists.iter().map(|(it, _)| it).chain(others))?;
@@ -115,10 +122,22 @@ fn warn_of_delta(before: &Roster, after: &Roster) -> Option<String> {
     })
 }
 
-fn warn_of_tolerance(before: &Roster, after: &Roster) -> Option<String> {
+pub fn warn_of_tolerance(before: Option<&Roster>, after: &Roster) -> Option<String> {
     /// Waves and slope part good gauges by so much, so a smaller figure is likely in other units.
     const ORDINARY_SPREAD_MM: u32 = 100;
-    let least_mm = before.settings.tolerance_mm.unwrap_or(u32::MAX).min(ORDINARY_SPREAD_MM);
+    /// An error of so much hides a flood, so a larger figure bounds nothing that matters.
+    const FLOOD_MM: u32 = 5000;
+    let before_mm = before.and_then(|it| it.settings.tolerance_mm);
+    if let Some(mm) =
+        after.settings.tolerance_mm.filter(|it| *it > FLOOD_MM && Some(*it) != before_mm)
+    {
+        return Some(format!(
+            "with so large a tolerance_mm, {} can sign a level that is {} metres wrong while stations are out",
+            after.reach,
+            mm / 1000
+        ));
+    }
+    let least_mm = before_mm.unwrap_or(u32::MAX).min(ORDINARY_SPREAD_MM);
     let mm = after.settings.tolerance_mm.filter(|it| *it < least_mm)?;
     Some(format!(
         "with so small a tolerance_mm, {} can stop signing whenever a station is out and its gauges \

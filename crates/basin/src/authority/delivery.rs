@@ -7,22 +7,20 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use basin_protocol::orders::{List, Order, StepState, Wait};
+use basin_protocol::roster::Amendment;
 use basin_protocol::statement::Signed;
 
 use super::courier::Courier;
+use super::draft::displaces;
 use super::effects::tell_of_old_shares;
 use super::hearsay::Hearsay;
+use super::patience::ERASURE_PATIENCE;
 use super::words;
 use crate::show;
 use crate::system::note;
 
 /// A wait that ends sooner is not worth a line.
 const QUIET: Duration = Duration::from_secs(2);
-
-/// A swap has waited too long for old shares to be erased (O6).
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct OldSharesRemain(String);
 
 pub struct Delivery<'a> {
     order: &'a Signed<List>,
@@ -45,6 +43,16 @@ enum Stage {
 }
 
 impl Stage {
+    /// How long it must last to be worth a line. An erasure mostly comes by itself, and the line for
+    /// that wait advises a `retire`, which risks the key.
+    fn quiet(&self) -> Duration {
+        match self {
+            Self::Listed(Some(StepState::Waiting(Wait::OldShares(_)))) => ERASURE_PATIENCE,
+            Self::Listed(_) => QUIET,
+            _ => Duration::ZERO,
+        }
+    }
+
     /// Whether the reach cannot end its wait by itself. A wait for old shares tells of them already.
     fn awaits_somebody(&self) -> bool {
         let Self::Listed(Some(StepState::Waiting(wait))) = self else { return false };
@@ -91,7 +99,7 @@ impl<'a> Delivery<'a> {
                     Stage::Listed(Some(StepState::Waiting(Wait::OldShares(_))))
                         if lasted > self.erasure_patience =>
                     {
-                        bail!(OldSharesRemain(format!("{reach}: {line}")));
+                        bail!("{reach}: {line}");
                     }
                     Stage::Unlisted
                     | Stage::Listed(Some(StepState::Skipped(_) | StepState::Lapsed)) => {
@@ -133,9 +141,13 @@ impl<'a> Delivery<'a> {
     fn stage(&self, courier: &Courier, hearsay: &Hearsay, index: usize) -> Stage {
         let change = &self.order.statement.steps[index].change;
         let later = courier.register.rosters().since(self.planned_at + 1).iter();
-        if let Some(made) =
-            later.filter_map(|it| it.amendment.as_ref()).find(|it| it.change == *change)
-        {
+        let later = Vec::from_iter(later.filter_map(|it| it.amendment.as_ref()));
+        let is_own =
+            |it: &Amendment| it.origin().is_some_and(|it| it.0 == self.order.statement.number);
+        // What another list has done, and a third has undone, is still to be done.
+        let stands = |at: usize| !later[at + 1..].iter().any(|it| displaces(&it.change, change));
+        let mut alike = later.iter().enumerate().filter(|(_, it)| it.change == *change);
+        if let Some((_, made)) = alike.find(|(at, it)| is_own(it) || stands(*at)) {
             let stage = if courier.has_begun(made.from_epoch, hearsay) {
                 Stage::InForce
             } else {
@@ -178,7 +190,7 @@ impl<'a> Delivery<'a> {
         if *last != line {
             (*last, *since, *is_told) = (line.clone(), Instant::now(), false);
         }
-        if !*is_told && (!matches!(stage, Stage::Listed(_)) || since.elapsed() > QUIET) {
+        if !*is_told && since.elapsed() >= stage.quiet() {
             note(format_args!("{}: {line}", courier.reach));
             *is_told = true;
         }

@@ -1,6 +1,7 @@
 //! Turns what the operator asks of one reach into the list that the authority signs (O1).
 //!
-//! A request that the roster fulfils already makes no step, so the same list can be planned again.
+//! A request is judged by the roster that the unfinished steps and the earlier rows will make. One that
+//! this fulfils already makes no step, so the same list can be planned again.
 
 use std::collections::BTreeSet;
 use std::mem::discriminant;
@@ -9,12 +10,17 @@ use anyhow::{Context, Result, anyhow, ensure};
 use basin_protocol::orders::{BadList, Conditions, List, Step};
 use basin_protocol::roster::{BadRoster, Calibration, Change};
 use basin_protocol::statement::Digest;
-use basin_reading::{Epoch, Member, NodeKey};
+use basin_reading::{Member, NodeKey, Roster};
 
 use super::register::Register;
 use super::request::{Action, Newcomer, Request, at_line};
 use super::standing::Standing;
+use super::succession::Succession;
 use super::{calibrations, words};
+
+/// A cancellation skips so many numbers. It then kills unsent orders even if the signer has forgotten
+/// them, as after a restore.
+pub const NUMBERS_SKIPPED: u64 = 32;
 
 pub struct Draft {
     pub list: List,
@@ -22,13 +28,26 @@ pub struct Draft {
     pub fresh: Vec<usize>,
     /// Whether an erasure was asked for now.
     pub retires: bool,
-    /// The unfinished steps that it does not repeat, and so cancels.
-    pub dropped: Vec<Change>,
+    pub succession: Succession,
+    /// Whether a row cancels all earlier orders, even those that were never sent.
+    cancels: bool,
 }
 
 impl Draft {
+    /// Whether the list has to be signed and sent for the requests to be met.
     pub fn asks_for_something(&self) -> bool {
-        self.retires || !self.fresh.is_empty()
+        let takes_back = self.cancels || !self.succession.taken_back.is_empty();
+        takes_back || self.retires || !self.fresh.is_empty()
+    }
+
+    /// What is left `now` of the orders that were unfinished `before` this draft, and that it repeated.
+    pub fn earlier_orders(&self, before: &Standing, now: &Standing) -> Option<List> {
+        let mut earlier = before.unfinished.clone().filter(|_| !self.cancels)?;
+        let left = now.unfinished_steps();
+        earlier
+            .steps
+            .retain(|old| left.iter().any(|it| calibrations::is_part_of(&old.change, &it.change)));
+        Some(earlier)
     }
 }
 
@@ -39,8 +58,12 @@ pub fn draft(
     requests: &[Request],
     valid_ms: u64,
 ) -> Result<Draft> {
-    let mut drafter = Drafter { register, standing, wishes: Vec::new(), without: BTreeSet::new() };
     let requests = Vec::from_iter(requests.iter().filter(|it| it.reach == Some(register.reach())));
+    let cancels = requests.iter().any(|it| matches!(it.action, Action::Cancel));
+    let last = standing.unfinished.as_ref().filter(|_| !cancels);
+    let unfinished = last.map_or(&[][..], |it| &it.steps);
+    let mut drafter =
+        Drafter { register, standing, unfinished, wishes: Vec::new(), without: BTreeSet::new() };
     for request in &requests {
         drafter.take(request).map_err(|error| at_line(request.line, error))?;
     }
@@ -49,26 +72,31 @@ pub fn draft(
         (!drafter.without.is_empty(), standing.time_ms.saturating_add(valid_ms));
 
     // O2: a list cancels the one before, so it repeats what is still wanted of that.
-    let cancels = requests.iter().any(|it| matches!(it.action, Action::Cancel));
-    let unfinished = standing.unfinished_steps();
-    let is_dropped = |index: &usize| cancels || drafter.overrides(unfinished, *index);
-    let (dropped, kept): (Vec<_>, Vec<_>) = (0..unfinished.len()).partition(is_dropped);
-    if let Some(last) = standing.unfinished.as_ref().filter(|_| !kept.is_empty()) {
+    let kept = Vec::from_iter((0..unfinished.len()).filter(|it| !drafter.overrides(*it)));
+    if let Some(last) = last.filter(|_| !kept.is_empty() || standing.unfinished_erasure().is_some())
+    {
         drafter.wishes.splice(..0, kept.iter().map(|it| (None, unfinished[*it].clone())));
         drafter.without.extend(&last.without);
         expires_ms = expires_ms.max(last.expires_ms);
     }
-    let dropped = dropped.iter().map(|it| unfinished[*it].change.clone());
-    let (dropped, list) =
-        (dropped.filter(|it| !asked.contains(it)).collect(), drafter.finish(expires_ms)?);
+    let number = standing.last_number.saturating_add(1 + u64::from(cancels) * NUMBERS_SKIPPED);
+    let list = drafter.finish(number, expires_ms)?;
     let is_asked = |change| asked.iter().any(|it| calibrations::is_part_of(it, change));
     let fresh = (0..list.steps.len()).filter(|it| is_asked(&list.steps[*it].change)).collect();
-    Ok(Draft { list, fresh, retires, dropped })
+    Ok(Draft {
+        succession: Succession::of(standing, &list, cancels),
+        list,
+        fresh,
+        retires,
+        cancels,
+    })
 }
 
 struct Drafter<'a> {
     register: &'a Register,
     standing: &'a Standing,
+    /// The steps of earlier orders that are still to be enacted, unless a row cancels them.
+    unfinished: &'a [Step],
     /// Steps that are not in order yet, each with the line that asked for it.
     wishes: Vec<(Option<usize>, Step)>,
     without: BTreeSet<NodeKey>,
@@ -76,7 +104,7 @@ struct Drafter<'a> {
 
 impl Drafter<'_> {
     fn take(&mut self, request: &Request) -> Result<()> {
-        let (roster, reach) = (self.register.newest(), self.register.reach());
+        let reach = self.register.reach();
         // Some of the names may be of a witness's other reaches.
         let named = request.without.iter().filter_map(|name| {
             self.key_to_come(name).ok().or(self.register.last_named(name).map(|it| it.key))
@@ -96,9 +124,13 @@ impl Drafter<'_> {
                  be, or write a new charter"
             );
             let step = Step { conditions: conditions(&change, request, &named)?, change };
-            if step.apply(&roster, Epoch::MAX, |_| false) != Err(BadRoster::NoChange) {
-                self.wishes.push((request.line, step));
+            // Of two rows that give one value, the later holds.
+            if let Change::DeltaMs(_) | Change::ToleranceMm(_) | Change::Readdress { .. } =
+                step.change
+            {
+                self.wishes.retain(|(_, earlier)| !displaces(&step.change, &earlier.change));
             }
+            self.wishes.push((request.line, step));
         }
         Ok(())
     }
@@ -107,12 +139,18 @@ impl Drafter<'_> {
         let register = self.register;
         Ok(match action {
             Action::Swap { outgoing, incoming } => self.swap(outgoing, incoming)?,
-            Action::Vacate(name) => Vec::from_iter(self.seated(name, false)?.map(Change::Vacate)),
+            Action::Vacate(name) => Vec::from_iter(self.leaving(name, false)?.map(Change::Vacate)),
             Action::RemoveWitness(name) => {
-                Vec::from_iter(self.seated(name, true)?.map(Change::RemoveWitness))
+                Vec::from_iter(self.leaving(name, true)?.map(Change::RemoveWitness))
             }
             Action::AddWitness(newcomer) if self.has_joined(newcomer)? => {
-                self.seated(newcomer.name(), true).map(|_| Vec::new())?
+                let (name, key) = (newcomer.name(), self.seated(newcomer.name(), true)?);
+                ensure!(
+                    self.steps_before().all(|it| leaver(&it.change) != key),
+                    "an earlier row or an unfinished order removes {name}. To keep it, leave that row \
+                     out, or `cancel` that order"
+                );
+                Vec::new()
             }
             Action::AddWitness(newcomer) => vec![Change::AddWitness(entry(newcomer))],
             Action::Move { name, peer, http } => {
@@ -159,6 +197,14 @@ impl Drafter<'_> {
             return Ok(vec![Change::AddWitness(entry(newcomer)), removal]);
         }
         ensure!(
+            is_seated
+                || register
+                    .member(incoming)
+                    .is_some_and(|it| successors(register, leaver).contains(&it.key)),
+            "{outgoing} has left {}, and {incoming} did not take its place",
+            register.reach()
+        );
+        ensure!(
             !is_seated || self.standing.unfinished_steps().iter().any(|it| it.change == removal),
             "{incoming} is already in the roster. If a swap has left a witness too many, \
              `order remove-witness` takes it out"
@@ -195,6 +241,23 @@ impl Drafter<'_> {
         Ok(key)
     }
 
+    /// Likewise for a member that is to leave. One that has yet to join has not left.
+    fn leaving(&self, name: &str, is_witness: bool) -> Result<Option<NodeKey>> {
+        let key = self.seated(name, is_witness)?;
+        let mut newcomers = self.steps_before().filter_map(|it| it.change.newcomer());
+        ensure!(
+            key.is_some() || !newcomers.any(|(it, _)| it.name.eq_ignore_ascii_case(name)),
+            "an earlier row or an unfinished order brings {name} in. To keep it out, leave that row \
+             out, or `cancel` that order"
+        );
+        Ok(key)
+    }
+
+    /// The unfinished steps, and those of the earlier rows.
+    fn steps_before(&self) -> impl Iterator<Item = &Step> {
+        self.unfinished.iter().chain(self.wishes.iter().map(|(_, it)| it))
+    }
+
     /// Of a member, or of a newcomer of an earlier request.
     fn key_to_come(&self, name: &str) -> Result<NodeKey> {
         let mut newcomers = self.wishes.iter().filter_map(|(_, it)| it.change.newcomer());
@@ -204,7 +267,8 @@ impl Drafter<'_> {
 
     /// Whether a new step takes the place of this unfinished one. The addition of a witness and the
     /// removal that follows it are one swap, and stand or fall together.
-    fn overrides(&self, unfinished: &[Step], index: usize) -> bool {
+    fn overrides(&self, index: usize) -> bool {
+        let unfinished = self.unfinished;
         let is_a_swap = |pair: &&[Step]| {
             matches!(
                 (&pair[0].change, &pair[1].change),
@@ -219,7 +283,17 @@ impl Drafter<'_> {
             .any(|old| self.wishes.iter().any(|(_, new)| displaces(&new.change, &old.change)))
     }
 
-    fn finish(mut self, expires_ms: u64) -> Result<List> {
+    /// Leaves out each step that would change nothing in the roster that those before it make.
+    fn drop_what_is_done(&mut self) {
+        let mut roster = Roster::clone(&self.register.newest());
+        self.wishes.retain(|(_, step)| {
+            let step = Step::from(step.change.clone());
+            let next = step.apply(&roster, roster.from_epoch.saturating_add(1), |_| false);
+            next.map(|next| roster = next) != Err(BadRoster::NoChange)
+        });
+    }
+
+    fn finish(mut self, number: u64, expires_ms: u64) -> Result<List> {
         self.wishes = calibrations::joined(self.wishes, &self.register.newest());
         // O6: a dead leaver holds up the erasure for which a living one must wait, so it goes first.
         self.wishes.sort_by_key(|(_, step)| match &step.change {
@@ -230,6 +304,7 @@ impl Drafter<'_> {
             Change::Authority(_) => 4,
             _ => 3,
         });
+        self.drop_what_is_done();
         let changes = self.wishes.iter().map(|(_, it)| it.change.clone());
         let mut steps = Step::sequence(&self.register.newest(), changes);
         for (step, (_, wish)) in steps.iter_mut().zip(&self.wishes) {
@@ -246,7 +321,6 @@ impl Drafter<'_> {
                 dead.extend(self.standing.absent.contains(outgoing).then_some(index));
             }
         }
-        let number = self.standing.last_number.saturating_add(1);
         let (list, reach) =
             (List { number, expires_ms, steps, without: self.without }, self.register.reach());
         match list.preview(self.register.rosters()) {
@@ -284,10 +358,35 @@ fn entry(newcomer: &Newcomer) -> Member {
     match newcomer {
         Newcomer::Entry(member) => member.clone(),
         Newcomer::Named(name) => {
-            let (key, nowhere) = (NodeKey(Digest::of("stand-in", name).0), "nowhere:1");
-            Member { name: name.clone(), key, peer: nowhere.into(), http: nowhere.into() }
+            let key = NodeKey(Digest::of("stand-in", name).0);
+            let nowhere = format!("h{}.invalid:1", hex::encode(&key.0[..8]));
+            Member { name: name.clone(), key, peer: nowhere.clone(), http: nowhere }
         }
     }
+}
+
+/// This witness, those that have replaced it, and those that have replaced them.
+fn successors(register: &Register, first: NodeKey) -> BTreeSet<NodeKey> {
+    let all = register.rosters().since(0).iter().flat_map(|it| &it.witnesses).map(|it| it.key);
+    let (all, mut found, mut open) = (BTreeSet::from_iter(all), BTreeSet::new(), vec![first]);
+    while let Some(leaver) = open.pop() {
+        if found.insert(leaver) {
+            open.extend(all.iter().filter(|it| has_replaced(register, it, &leaver)));
+        }
+    }
+    found
+}
+
+/// Whether this witness joined, and the reach then had a witness too many until that one left.
+fn has_replaced(register: &Register, newcomer: &NodeKey, leaver: &NodeKey) -> bool {
+    let rosters = register.rosters().since(0);
+    let joined = rosters.iter().position(|it| it.witness_seat(newcomer).is_some());
+    let last_seated = rosters.iter().rposition(|it| it.witness_seat(leaver).is_some());
+    let span = joined.filter(|it| *it > 0).zip(last_seated);
+    let span = span.and_then(|(joined, last)| rosters.get(joined..=last + 1)?.split_last());
+    span.is_some_and(|(after, both)| {
+        both.iter().all(|it| it.witnesses.len() > after.witnesses.len())
+    })
 }
 
 /// The member that a change takes out of the roster.
@@ -301,7 +400,7 @@ pub fn leaver(change: &Change) -> Option<NodeKey> {
 }
 
 /// Whether `new` makes `old` needless or impossible. A swap still fills a seat that is vacated first.
-fn displaces(new: &Change, old: &Change) -> bool {
+pub fn displaces(new: &Change, old: &Change) -> bool {
     if let Change::Recalibrate(calibration) = old {
         // A new calibration is joined to it instead.
         return calibration.stations().any(|it| Some(*it) == leaver(new));
@@ -319,3 +418,6 @@ fn displaces(new: &Change, old: &Change) -> bool {
     (subject(new) == subject(old) && (is_alike || is_of_a_leaver))
         || (newcomer(new).is_some() && newcomer(new) == newcomer(old))
 }
+
+#[cfg(test)]
+mod tests;

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use basin_protocol::keys::is_outdated;
 use basin_protocol::log::{SharingRef, State};
 use basin_protocol::roster::{EntryId, Rosters};
 use basin_reading::NodeKey;
@@ -36,7 +37,9 @@ pub async fn conclude(
 /// later leave only as guarded, so a command gives them a moment before it returns.
 async fn await_words_of_erasure(courier: &mut Courier) -> Result<()> {
     let began = Instant::now();
-    while is_all_erased(courier) && began.elapsed() < STRAGGLER_PATIENCE {
+    while is_all_erased(courier.register.rosters(), &courier.proofs)
+        && began.elapsed() < STRAGGLER_PATIENCE
+    {
         let standing = courier.standing().await?;
         if standing.with_old_shares.is_subset(&standing.absent) {
             break;
@@ -46,8 +49,9 @@ async fn await_words_of_erasure(courier: &mut Courier) -> Result<()> {
     Ok(())
 }
 
-fn is_of_present_stations(sharing: &SharingRef, rosters: &Rosters) -> bool {
-    rosters.get(sharing.generation).is_some_and(|it| it.has_the_stations_of(rosters.newest()))
+/// Whether no station or witness that has left holds a share of it, or parts of one.
+fn is_current(sharing: &SharingRef, rosters: &Rosters) -> bool {
+    rosters.get(sharing.generation).is_some() && !is_outdated(sharing, rosters.newest(), rosters)
 }
 
 /// The sharings that no leaver holds and that have older ones to erase, the newest first.
@@ -55,11 +59,17 @@ fn worth_keeping(state: &State, rosters: &Rosters) -> Vec<SharingRef> {
     /// Liars can pile sharings up, so only the newest are looked at.
     const MAX_CANDIDATES: usize = 4;
     let later = state.sharings.iter().skip(1).rev();
-    later.filter(|it| is_of_present_stations(it, rosters)).take(MAX_CANDIDATES).copied().collect()
+    later.filter(|it| is_current(it, rosters)).take(MAX_CANDIDATES).copied().collect()
 }
 
-fn is_all_erased(courier: &Courier) -> bool {
-    matches!(courier.proofs.sharings(), [only] if is_of_present_stations(only, courier.register.rosters()))
+pub fn is_all_erased(rosters: &Rosters, proofs: &Proofs) -> bool {
+    is_erased_before(rosters, proofs, proofs.sharings().last().map(|it| it.id))
+}
+
+/// Whether it is proved that no sharing before `kept` is left, nor any that a leaver has a part in.
+fn is_erased_before(rosters: &Rosters, proofs: &Proofs, kept: Option<EntryId>) -> bool {
+    proofs.sharings().first().is_some_and(|oldest| is_current(oldest, rosters))
+        && kept.is_some_and(|it| proofs.has_erased_before(it))
 }
 
 /// [`sharing_to_keep`], by the confirmations that the witnesses show now.
@@ -80,7 +90,7 @@ pub async fn await_confirmations(
     let (began, mut newest, mut quiet_since) = (Instant::now(), None, Instant::now());
     loop {
         let hearsay = courier.ask().await?;
-        if is_all_erased(courier) {
+        if is_all_erased(courier.register.rosters(), &courier.proofs) {
             return Ok(false);
         }
         let state = courier.state();
@@ -102,6 +112,7 @@ pub async fn await_confirmations(
 /// Returns once no leaver's share is left, and nothing else that can be erased without these stations.
 pub async fn await_erasure(courier: &mut Courier, without: &BTreeSet<NodeKey>) -> Result<()> {
     let (reach, began, mut kept, mut told) = (courier.reach, Instant::now(), None, String::new());
+    let mut newest_at_first = None;
     loop {
         let hearsay = courier.ask().await?;
         let verdict = judge(courier, without).await;
@@ -110,13 +121,17 @@ pub async fn await_erasure(courier: &mut Courier, without: &BTreeSet<NodeKey>) -
             Err(why) => format!("the erasure ({why})"),
         };
         kept = kept.or(verdict.ok());
-        let oldest = courier.proofs.sharings().first();
-        if oldest.is_some_and(|it| is_of_present_stations(it, courier.register.rosters()))
-            && kept.is_none_or(|it| courier.proofs.has_erased_before(it))
-        {
+        newest_at_first = newest_at_first.or(courier.proofs.sharings().last().map(|it| it.id));
+        if is_erased_before(courier.register.rosters(), &courier.proofs, kept.or(newest_at_first)) {
             note(format_args!("{reach}: the erasure is settled"));
             return Ok(());
         }
+        let has_ended = (courier.state().orders.list.zip(hearsay.at_least(|it| it.time_ms)))
+            .is_some_and(|(list, time_ms)| !list.is_live(&courier.register.newest(), time_ms));
+        ensure!(
+            without.is_empty() || !has_ended,
+            "{reach}: the list has ended, and the old shares are not erased. Order `retire` again"
+        );
         if began.elapsed() > ERASURE_PATIENCE && told != what {
             note(format_args!("{reach}: waiting for {what}"));
             told.clone_from(&what);
@@ -193,6 +208,24 @@ mod tests {
         let without =
             without.split_whitespace().map(|it| member(it[1..].parse().unwrap()).key).collect();
         sharing_to_keep(&rosters, &proofs, &without).map(|it| it.slot).map_err(|it| it.to_string())
+    }
+
+    #[test]
+    fn an_erasure_is_done_only_once_the_older_sharings_are_gone() {
+        let is_erased = |change, sharings| {
+            let (rosters, mut proofs) = (amended(change), Proofs::default());
+            let entry = Entry { slot: 8, generation: 1, time_ms: 0, deed: Deed::Failure };
+            let record = Record { entry, state: State { sharings, ..State::default() } };
+            proofs.take_record(&rosters, &settled(rosters.newest(), 8, record, 3));
+            assert!(!is_erased_before(&rosters, &proofs, None));
+            is_all_erased(&rosters, &proofs)
+        };
+        let removal = || Change::RemoveWitness(member(14).key);
+        assert!(!is_erased(removal(), vec![sharing(1, 0)]));
+        assert!(!is_erased(removal(), vec![sharing(1, 0), sharing(5, 1)]));
+        assert!(is_erased(removal(), vec![sharing(5, 1)]));
+        assert!(!is_erased(Change::DeltaMs(100), vec![sharing(1, 0), sharing(5, 1)]));
+        assert!(is_erased(Change::DeltaMs(100), vec![sharing(1, 0)]));
     }
 
     #[test]

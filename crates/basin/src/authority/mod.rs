@@ -43,5 +43,6 @@ pub mod sheet;
 pub mod signer;
 mod single;
 mod standing;
+mod succession;
 pub mod swap;
 mod words;

@@ -16,8 +16,8 @@ use super::courier::{Courier, in_turn};
 use super::delivery::Delivery;
 use super::erasure::conclude;
 use super::register::Register;
-use super::signer::Signer;
-use super::{found, recover, single, words};
+use super::signer::{Numbers, Signer};
+use super::{found, recover, single, succession, words};
 use crate::system::{block_on, note, say};
 
 #[derive(clap::Subcommand)]
@@ -78,18 +78,19 @@ fn show(path: &Path) -> Result<()> {
     match Bundle::read(path)? {
         Bundle::Plan(lists) => {
             say("A plan, not signed.")?;
-            lists.iter().try_for_each(|(chain, list)| say(words::list(&chain.check()?, list)))
+            lists.iter().try_for_each(|(chain, list, succession)| {
+                say(words::list(&chain.check()?, list, succession))
+            })
         }
         Bundle::Orders(orders) => {
             let registers = orders
                 .iter()
-                .map(|(chain, order)| genuine(chain, order))
+                .map(|(chain, _, order)| genuine(chain, order))
                 .collect::<Result<Vec<_>>>()?;
             say("Signed orders.")?;
-            registers
-                .iter()
-                .zip(&orders)
-                .try_for_each(|(it, (_, order))| say(words::list(it, &order.statement)))
+            registers.iter().zip(&orders).try_for_each(|(it, (_, succession, order))| {
+                say(words::list(it, &order.statement, succession))
+            })
         }
         Bundle::Evidence(_) => say("Evidence for `basin recover sign`, which orders nothing."),
         Bundle::Recovery(orders) => recover::show(&orders),
@@ -111,10 +112,20 @@ impl SignArgs {
         let Bundle::Plan(plan) = Bundle::read(&self.plan)? else {
             bail!("{} is signed already: send it with `basin order send`", self.plan.display());
         };
-        let lists = plan.iter().map(|(chain, list)| Ok((chain.check()?, list.clone())));
+        let numbers = Numbers::of(&self.authority, &self.output);
+        let lists = plan.iter().map(|(chain, list, _)| {
+            let register = chain.check()?;
+            let number = numbers.next(&register, list.number);
+            Ok((register, List { number, ..list.clone() }))
+        });
         let lists = lists.collect::<Result<Vec<_>>>()?;
         let warnings = check(&lists, &[])?;
-        let paragraphs = Vec::from_iter(lists.iter().map(|(it, list)| words::list(it, list)));
+        let paragraphs = Vec::from_iter(
+            lists
+                .iter()
+                .zip(&plan)
+                .map(|((it, list), (.., succession))| words::list(it, list, succession)),
+        );
         // An output that is closed ends other commands well. Here it must not pass for a signature.
         say(paragraphs.join("\n"))
             .ok()
@@ -124,7 +135,9 @@ impl SignArgs {
         let signer = Signer::open(&self.authority, &self.output)?;
         lists.iter().try_for_each(|(it, _)| it.check_authority(&signer.authority))?;
         ensure!(self.yes || is_confirmed()?, "nothing is signed");
-        let sign = |((chain, _), (register, list))| Ok((chain, signer.sign(&register, list)?));
+        let sign = |((chain, _, succession), (register, list))| {
+            Ok((chain, succession, signer.sign_as_numbered(&register, list)?))
+        };
         Bundle::Orders(plan.into_iter().zip(lists).map(sign).collect::<Result<_>>()?)
             .write(&self.output)?;
         note(format_args!("Signed. Take {} back, for `basin order send`.", self.output.display()));
@@ -161,20 +174,25 @@ impl SendArgs {
             Bundle::Orders(orders) => orders,
         };
         let mut deliveries = Vec::new();
-        for (chain, order) in &orders {
+        for (chain, succession, order) in &orders {
             let planned = genuine(chain, order)?;
             deliveries.push((
                 planned.newest().generation,
                 own_copy(planned, kept.as_deref())?,
                 order,
+                succession,
             ));
         }
-        in_turn(deliveries, async |(planned_at, register, order)| {
+        in_turn(deliveries, async |(planned_at, register, order, succession)| {
             let (mut courier, list) = (self.courier(register).await?, &order.statement);
             courier.allow_for(list.steps.len());
+            let standing = courier.standing().await?;
+            succession.check_before(&courier.register, &standing, list)?;
+            succession::announce(&courier.register, &standing, list);
             let every_step = Vec::from_iter(0..list.steps.len());
             let generations =
                 Delivery::new(order, planned_at).follow(&mut courier, &every_step).await?;
+            succession.check_after(&courier.register, planned_at, list)?;
             conclude(&mut courier, &generations, &list.without).await
         })
         .await?;

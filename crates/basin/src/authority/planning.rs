@@ -13,11 +13,11 @@ use super::courier::{Courier, in_each};
 use super::draft::{Draft, draft};
 use super::foresight::obstacle;
 use super::register::Register;
-use super::request::{Action, Request};
+use super::request::Request;
 use super::routing::route;
 use super::sheet::{self, Identities};
 use super::standing::Standing;
-use super::{newcomers, words};
+use super::{newcomers, succession, words};
 use crate::joining::missing::warn_of_missing_reaches;
 use crate::system::{note, say};
 
@@ -90,11 +90,8 @@ impl Basin<'_> {
         }
         let (drafts, warnings) = draft_and_check(requests)?;
         warnings.iter().for_each(|it| note(format_args!("warning: {it}")));
-        for (Courier { reach, register, .. }, draft) in couriers.iter().zip(&drafts) {
-            for change in &draft.dropped {
-                let what = words::change(register, &draft.list, change);
-                note(format_args!("{reach}: this cancels the unfinished order to {what}"));
-            }
+        for ((courier, standing), draft) in couriers.iter().zip(standings).zip(&drafts) {
+            succession::announce(&courier.register, standing, &draft.list);
         }
         Ok((drafts, packs))
     }
@@ -129,18 +126,15 @@ pub async fn run(args: Args) -> Result<()> {
     for ((Courier { reach, register, .. }, standing), draft) in
         couriers.iter().zip(&standings).zip(drafts)
     {
-        // A cancellation also kills orders that were signed and never sent.
-        let cancels =
-            |it: &Request| it.reach == Some(*reach) && matches!(it.action, Action::Cancel);
-        if !draft.asks_for_something() && !requests.iter().any(cancels) {
+        if !draft.asks_for_something() {
             note(format_args!("{reach}: all that the list asks for is done already"));
             continue;
         }
         if let Some(why) = obstacle(register, standing, &draft) {
             note(format_args!("warning: as things stand, a swap will wait: {why}"));
         }
-        paragraphs.push(words::list(register, &draft.list));
-        lists.push((Chain::of(register)?, draft.list));
+        paragraphs.push(words::list(register, &draft.list, &draft.succession));
+        lists.push((Chain::of(register)?, draft.list, draft.succession));
     }
     Bundle::Plan(lists).write(&args.output)?;
     paragraphs.iter().try_for_each(say)?;

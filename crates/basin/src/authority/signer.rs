@@ -4,6 +4,7 @@
 //! numbers: if two lists do get one number, the log adopts one and refuses the other.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -12,6 +13,7 @@ use basin_protocol::Identity;
 use basin_protocol::orders::List;
 use basin_protocol::statement::Signed;
 
+use super::draft::NUMBERS_SKIPPED;
 use super::key::load_authority;
 use super::register::Register;
 use crate::system::note;
@@ -35,8 +37,31 @@ impl Numbers {
         self.0.join(format!("{}-{}", register.reach(), register.rosters().charter().scope))
     }
 
-    pub fn last(&self, register: &Register) -> u64 {
-        fs::read_to_string(self.path(register)).unwrap_or_default().trim().parse().unwrap_or(0)
+    /// It is 0 if none was ever saved.
+    pub fn last(&self, register: &Register) -> Result<u64> {
+        let path = self.path(register);
+        let read = || match fs::read_to_string(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(0),
+            text => {
+                anyhow::Ok(text?.strip_suffix('\n').context("it is cut short")?.trim().parse()?)
+            }
+        };
+        read().with_context(|| format!("{} holds no list number", path.display()))
+    }
+
+    /// The first number, from the `planned` one on, that no list or recovery of this signer has had.
+    pub fn next(&self, register: &Register, planned: u64) -> u64 {
+        // A damaged file must not keep a stolen station in.
+        let last = self.last(register).unwrap_or_else(|error| {
+            note(format_args!(
+                "warning: {error:#}. {NUMBERS_SKIPPED} numbers are skipped, to kill any orders that were never sent"
+            ));
+            planned.saturating_add(NUMBERS_SKIPPED - 1)
+        });
+        let next = last.saturating_add(1);
+        // No reach takes a number further ahead, so a plan with a false one must not lock the key out.
+        let is_ahead = next.checked_sub(planned).is_some_and(|lead| lead < List::MAX_NUMBER_GAP);
+        if is_ahead { next } else { planned }
     }
 
     pub fn save(&self, register: &Register, number: u64) -> Result<()> {
@@ -53,8 +78,13 @@ impl Signer {
     }
 
     pub fn sign(&self, register: &Register, mut list: List) -> Result<Signed<List>> {
-        register.check_authority(&self.authority)?;
         list.number = self.next_number(register, list.number);
+        self.sign_as_numbered(register, list)
+    }
+
+    /// For a list that was shown with the number from [`Numbers::next`].
+    pub fn sign_as_numbered(&self, register: &Register, list: List) -> Result<Signed<List>> {
+        register.check_authority(&self.authority)?;
         let signed = list.signed(register.rosters(), &self.authority);
         let signed =
             signed.with_context(|| format!("the list for {} is refused", register.reach()))?;
@@ -62,12 +92,8 @@ impl Signer {
         Ok(signed)
     }
 
-    /// The first number, from the `planned` one on, that no list or recovery of this signer has had.
     pub fn next_number(&self, register: &Register, planned: u64) -> u64 {
-        let next = self.numbers.last(register).saturating_add(1);
-        // No reach takes a number further ahead, so a plan with a false one must not lock the key out.
-        let is_ahead = next.checked_sub(planned).is_some_and(|lead| lead < List::MAX_NUMBER_GAP);
-        if is_ahead { next } else { planned }
+        self.numbers.next(register, planned)
     }
 
     pub fn note_number(&self, register: &Register, number: u64) {

@@ -21,6 +21,7 @@ use super::routing::route;
 use super::sheet::read_entry;
 use super::signer::Signer;
 use super::standing::Standing;
+use super::succession::Succession;
 use super::swap::Guarded;
 use super::words;
 use crate::system::{note, now_ms};
@@ -187,8 +188,10 @@ impl Signing {
         );
         let warnings = check(&[(register.clone(), draft.list.clone())], &[])?;
         let order = signer.sign(&register, draft.list)?;
-        let what = words::list(&register, &order.statement);
-        Bundle::Orders(vec![(Chain::of(&register)?, order)]).write(&self.files.order)?;
+        let cancels_all = Succession::default();
+        let what = words::list(&register, &order.statement, &cancels_all);
+        Bundle::Orders(vec![(Chain::of(&register)?, cancels_all, order)])
+            .write(&self.files.order)?;
         note(format_args!(
             "{what}\nOnce sent, it cancels whatever is unfinished of earlier orders."
         ));

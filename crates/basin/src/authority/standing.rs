@@ -9,6 +9,7 @@ use basin_protocol::health::State;
 use basin_protocol::orders::{List, Step};
 use basin_reading::NodeKey;
 
+use super::draft::leaver;
 use super::register::Register;
 use crate::fleet;
 
@@ -19,7 +20,8 @@ pub struct Standing {
     pub has_key: bool,
     /// The highest number of any list that the witnesses have been given.
     pub last_number: u64,
-    /// The live list, with only those of its steps that are still to be enacted.
+    /// The live list, or a higher one that waits to be adopted, with only those of its steps that are
+    /// still to be enacted.
     pub unfinished: Option<List>,
     /// The stations that may hold shares of one sharing with an earlier leaver (O6).
     pub with_old_shares: BTreeSet<NodeKey>,
@@ -29,6 +31,8 @@ pub struct Standing {
     /// How many stations gave no report in the last epoch. That shows a death before its link ends.
     pub unheard: usize,
     pub is_resharing: bool,
+    /// Whether a sharing is left that is to be erased.
+    pub has_old_shares: bool,
 }
 
 impl Standing {
@@ -44,6 +48,13 @@ impl Standing {
                 _ => {}
             }
         }
+    }
+
+    /// The stations that an unfinished `retire` goes without. A step may yet make the sharing old.
+    pub fn unfinished_erasure(&self) -> Option<&BTreeSet<NodeKey>> {
+        let list = self.unfinished.as_ref().filter(|it| !it.without.is_empty())?;
+        let has_a_leaver = list.steps.iter().any(|it| leaver(&it.change).is_some());
+        (self.has_old_shares || has_a_leaver).then_some(&list.without)
     }
 
     pub fn unfinished_steps(&self) -> &[Step] {

@@ -6,6 +6,7 @@ use basin_reading::NodeKey;
 
 use super::calibrations;
 use super::register::Register;
+use super::succession::Succession;
 use crate::init::Tolerance;
 use crate::joining::fingerprint;
 use crate::show;
@@ -62,7 +63,7 @@ pub fn place(peer: &str, http: &str) -> String {
 }
 
 /// A paragraph, with a line for each step and for each thing that the signer vouches for.
-pub fn list(register: &Register, list: &List) -> String {
+pub fn list(register: &Register, list: &List, succession: &Succession) -> String {
     let (roster, until) = (register.newest(), show::time(list.expires_ms));
     let (reach, generation, number) = (roster.reach, roster.generation, list.number);
     let mut lines =
@@ -77,6 +78,9 @@ pub fn list(register: &Register, list: &List) -> String {
             "       YOU VOUCH that these, the liars and the vacant seats are {} at most. Otherwise the key may be lost",
             roster.quorum().max_faulty()
         ));
+    }
+    for old in &succession.taken_back {
+        lines.push(format!("  Cancel the unfinished order to {}.", change(register, list, old)));
     }
     if list.steps.is_empty() {
         lines.push("  Cancel whatever is unfinished of earlier lists.".into());

@@ -39,7 +39,14 @@ pub fn make(key_path: &Path, desk: &Path, output: &Path) -> Result<()> {
         desk.display()
     );
     let numbers = Numbers::of(key_path, output);
-    let reaches = registers.iter().map(|it| Ok((Chain::of(it)?, numbers.last(it))));
+    let reaches = registers.iter().map(|it| {
+        Ok((
+            Chain::of(it)?,
+            numbers
+                .last(it)
+                .context("order `cancel`, which saves a safe number, before the backup")?,
+        ))
+    });
     writer.add(&Record::Authority(Saved { key, reaches: reaches.collect::<Result<_>>()? }))?;
     writer.finish()?;
     describe(public, &registers)?;

@@ -40,9 +40,7 @@ pub struct Applicant {
 pub fn as_station(config_path: &Path) -> Result<()> {
     let Some(file) = prepare(config_path)? else { return Ok(()) };
     let config = StationConfig::load(config_path)?;
-    if !config.charter.exists() {
-        block_on(await_charter(&file))?.write(&config.charter)?;
-    }
+    block_on(await_charter(&file, &config.charter))?;
     keep_applying(file, vec![config.charter], config.identity)
 }
 
@@ -60,7 +58,21 @@ fn prepare(config_path: &Path) -> Result<Option<PathBuf>> {
     Ok(Some(Applicant::path_beside(config_path)).filter(|it| it.exists()))
 }
 
-async fn await_charter(file: &Path) -> Result<CharterFile> {
+/// The charter comes from the witnesses, or from a second `basin join`.
+async fn await_charter(file: &Path, charter: &Path) -> Result<()> {
+    let installed = async {
+        while !charter.exists() {
+            sleep(FIRST_PAUSE).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = installed => Ok(()),
+        fetched = apply_for_charter(file) => fetched?.write(charter),
+    }
+}
+
+async fn apply_for_charter(file: &Path) -> Result<CharterFile> {
     let (client, mut tries) = (Client::new(REQUEST_TIMEOUT), Tries::default());
     loop {
         let applicant: Applicant = read_toml(file)?;

@@ -9,7 +9,7 @@ use basin_node::{CharterFile, MemberEntry};
 use basin_reading::{Member, ReachId, Roster};
 
 use super::{desk, fingerprint, reach_of};
-use crate::authority::checks::check_addresses;
+use crate::authority::checks::{check_addresses, warn_of_tolerance};
 use crate::authority::key::load_authority;
 use crate::authority::order::is_confirmed;
 use crate::authority::register::Register;
@@ -81,6 +81,7 @@ pub fn run(args: Args) -> Result<()> {
     check_addresses(None, &charter)?;
     say(describe(&charter)).ok().context("the charter cannot be shown, so nothing is signed")?;
     warn_of_a_short_period(period_ms, Timing { witnesses: charter.witness_quorum(), delta_ms });
+    warn_of_tolerance(None, &charter).iter().for_each(|it| note(format_args!("warning: {it}")));
     ensure!(args.yes || is_confirmed()?, "nothing is signed");
     file.signed_by(&authority).write(&path)?;
     note(format_args!("Signed. Take {} to the desk, for `basin enrol`.", path.display()));

@@ -14,7 +14,7 @@ use basin_node::keys::{load_pin, save_pin};
 use basin_node::{Application, CharterFile};
 use basin_protocol::roster::Rosters;
 use basin_protocol::statement::{Digest, decode, encode};
-use basin_reading::{GroupKey, Member, NodeKey};
+use basin_reading::{GroupKey, Member, NodeKey, Roster};
 use basin_relay::wire::{Encoded, key_from_pem, key_to_pem};
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +70,37 @@ impl Enrolment {
         let tag = hex::encode(&Digest::of("application", &(&self.token, &member)).0[..16]);
         Application { tag, entry: member.into() }
     }
+
+    fn has(&self, register: &Register) -> bool {
+        self.reaches.iter().any(|it| it.is_of(register))
+    }
+
+    /// A charter names its own authority, so a forger can sign one too. One that has come to the desk
+    /// since this enrolment must be signed by an authority that the desk knew, or has been `given`.
+    fn check_new_charters(&self, given: Option<NodeKey>, all: &[(PathBuf, Courier)]) -> Result<()> {
+        let (known, new): (Vec<_>, Vec<_>) = all.iter().partition(|(_, it)| self.has(&it.register));
+        let known = Vec::from_iter(known.iter().map(|(_, it)| it.register.rosters()));
+        let ever = known.iter().flat_map(|it| it.since(0)).map(|it| it.settings.authority);
+        let ever = BTreeSet::from_iter(ever);
+        let present = known.iter().map(|it| it.newest().settings.authority).chain(given);
+        let unused = Some(self.authority).filter(|it| !ever.contains(it));
+        let present = BTreeSet::from_iter(present.chain(unused));
+        for (path, Courier { register, .. }) in new {
+            let charter = CharterFile::read(path)?;
+            // A former key may have been stolen, so its charter counts only once that has a present one.
+            let has_handed_over = present.contains(&register.newest().settings.authority);
+            let mut signers = present.iter().chain(ever.iter().filter(|_| has_handed_over));
+            ensure!(
+                signers.any(|it| charter.is_signed_by(it)),
+                "{} is not signed by this desk's authority: fetch it again from the authority's machine. \
+                 If the authority has a new key, give --authority. If you wrote the charter by hand, \
+                 delete {} and enrol anew",
+                path.display(),
+                Layout::ENROLMENT
+            );
+        }
+        Ok(())
+    }
 }
 
 impl Reach {
@@ -85,14 +116,32 @@ impl Reach {
         self.key.as_ref().map(|it| key_from_pem(it).context("the key is damaged")).transpose()
     }
 
-    /// Learns the newest rosters, and the key by the witnesses' proof. The desk keeps both.
-    async fn fetch(charter: &Path, servers: &[String]) -> Result<(Self, Register)> {
-        let mut courier = Courier::new(Register::open(charter)?, servers, Duration::ZERO).await?;
+    fn is_of(&self, register: &Register) -> bool {
+        Roster::from(self.charter.clone()) == ***register.rosters().charter()
+    }
+
+    /// Learns the key by the witnesses' proof. The desk keeps it, and hands it out without a proof
+    /// only if the `last` enrolment had it for the same charter.
+    async fn fetch(
+        charter: &Path,
+        mut courier: Courier,
+        last: &[Self],
+    ) -> Result<(Self, Register)> {
         let (reach, answered) = (courier.reach, courier.ask().await?.answered());
         let pin = charter.with_file_name(format!("{reach}.pem"));
         let proved = courier.state().founding.and_then(|it| it.group_key());
         proved.iter().try_for_each(|key| save_pin(&pin, key))?;
         let (key, generation) = (load_pin(&pin)?, courier.register.newest().generation);
+        if let Some(pem) = key.as_ref().map(key_to_pem) {
+            let gave_it = |it: &Self| it.is_of(&courier.register) && it.key.as_ref() == Some(&pem);
+            ensure!(
+                proved.is_some() || last.iter().any(gave_it),
+                "no witness proves that {} is the key of {}. If {reach} is being commissioned anew, that \
+                 is the old key: delete it. Otherwise start a witness, or name one with --witnesses",
+                pin.display(),
+                charter.display()
+            );
+        }
         let kept = key.map_or("no key yet".into(), |_| format!("key in {}", pin.display()));
         let doubt = if answered == 0 { " (no witness answers for it)" } else { "" };
         note(format_args!("{reach}: roster {generation}, {kept}{doubt}"));
@@ -119,8 +168,13 @@ pub async fn run(args: Args) -> Result<()> {
     // This refuses two charters of one reach.
     Register::open_any(&args.dir)?;
     // After a restore, every witness that the desk knows may have left, so `servers` are asked too.
-    let fetched =
-        in_each(CharterFile::find_in(&args.dir)?, async |it| Reach::fetch(&it, &servers).await);
+    let couriers = in_each(CharterFile::find_in(&args.dir)?, async |it| {
+        Ok((it.clone(), Courier::new(Register::open(&it)?, &servers, Duration::ZERO).await?))
+    });
+    let couriers = couriers.await?;
+    last.iter().try_for_each(|it| it.check_new_charters(given, &couriers))?;
+    let handed_out = last.as_ref().map_or(&[][..], |it| &it.reaches);
+    let fetched = in_each(couriers, async |(path, it)| Reach::fetch(&path, it, handed_out).await);
     let (reaches, registers): (_, Vec<_>) = fetched.await?.into_iter().unzip();
 
     let rosters = Vec::from_iter(registers.iter().map(Register::newest));

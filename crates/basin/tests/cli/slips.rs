@@ -1,8 +1,9 @@
-//! A new operator's slips. Each is refused before it lasts, with the way out. No node runs here.
+//! A new operator's slips. Each is refused before it lasts, with the way out. No reach runs here.
 
-use crate::rig::Rig;
+use crate::rig::{Rig, Stopped, ask, eventually};
 
 const ENROL: &str = "enrol desk --authority authority.pub --witnesses localhost:1";
+const CHARTER: &str = "charter desk r01 --stations 3 --yes --witnesses w1";
 
 fn desk() -> Rig {
     let rig = Rig::empty();
@@ -40,7 +41,9 @@ fn a_setting_that_is_likely_in_other_units_is_questioned_before_it_is_signed() {
         );
         String::from_utf8(rig.basin(&order).output().unwrap().stderr).unwrap()
     };
-    for (option, slip, sound) in [("--delta-ms", 2, 100), ("--tolerance-mm", 8, 300)] {
+    for (option, slip, sound) in
+        [("--delta-ms", 2, 100), ("--tolerance-mm", 8, 300), ("--tolerance-mm", 500_000, 2000)]
+    {
         for (value, is_questioned) in [(slip, true), (sound, false)] {
             assert_eq!(
                 set(format!("{option} {value}")).contains("warning: "),
@@ -85,4 +88,92 @@ fn a_trials_gauge_can_be_read_like_a_real_one() {
     rig.ok("join desk/basin.enrolment station r01-s01 --sensor sensor.toml --dir site --no-start");
     let gauge = format!("{} gauge site/config.toml --every-ms 10", env!("CARGO_BIN_EXE_basin"));
     assert_eq!(rig.shell(&format!("{gauge} | head -n 1")).stdout, b"1234 mm\n");
+}
+
+/// A desk to which the authority has just brought the charter of r01.
+fn chartered() -> Rig {
+    let rig = desk();
+    for (name, options) in
+        [("r01-s01", ""), ("r01-s02", ""), ("r01-s03", ""), ("w1", "--peer localhost:1")]
+    {
+        let entry = rig.ok(&format!("keygen {name}.key --name {name} {options}"));
+        rig.write(&format!("desk/confirmed/{name}.toml"), &entry);
+    }
+    rig.ok(CHARTER);
+    rig
+}
+
+#[test]
+fn a_charter_that_was_changed_on_its_way_to_the_desk_is_refused() {
+    let rig = chartered();
+    let genuine = rig.read("desk/r01.toml");
+    let edited = genuine.replace("localhost:1", "localhost:2");
+    rig.write("desk/r01.toml", &edited);
+    for command in ["check desk/r01.toml", "enrol desk"] {
+        rig.refuses(command, &["changed since it was signed"]);
+    }
+    let unsigned = Vec::from_iter(edited.lines().filter(|it| !it.starts_with("signature")));
+    std::fs::remove_file(rig.path("desk/r01.toml")).unwrap();
+    rig.ok("keygen stranger.key");
+    rig.ok(&format!("{CHARTER} --authority stranger.key"));
+    for forged in [rig.read("desk/r01.toml"), unsigned.join("\n")] {
+        rig.write("desk/r01.toml", &forged);
+        for command in ["enrol desk", ENROL] {
+            rig.refuses(command, &["not signed by this desk's authority"]);
+        }
+    }
+    rig.write("desk/r01.toml", &genuine);
+    rig.ok("enrol desk");
+    rig.write("forged", &rig.read("desk/basin.enrolment").replace("= 5000", "= 6000"));
+    let join = "join forged witness w2 --address localhost:3 --dir site --no-start";
+    rig.refuses(join, &["changed since it was signed"]);
+}
+
+#[test]
+fn a_key_that_is_left_from_an_earlier_charter_is_not_handed_out() {
+    let rig = chartered();
+    let old = basin_protocol::Identity::from_seed(&[7; 32].into()).key();
+    let old = basin_reading::GroupKey::from_bytes(&old.0).unwrap();
+    basin_node::keys::save_pin(&rig.path("desk/r01.pem"), &old).unwrap();
+    rig.refuses("enrol desk", &["desk/r01.pem", "the old key"]);
+    std::fs::remove_file(rig.path("desk/r01.pem")).unwrap();
+    rig.ok("enrol desk");
+}
+
+#[test]
+fn a_damaged_list_number_is_not_taken_for_zero() {
+    let rig = chartered();
+    let sign = "order set o --charter desk/r01.toml --authority authority.key --delta-ms 140";
+    rig.ok(sign);
+    let file = std::fs::read_dir(rig.path("list-numbers")).unwrap().next().unwrap().unwrap();
+    std::fs::write(file.path(), [0, 0]).unwrap();
+    rig.write("passphrase", "sesame");
+    let mut backup = rig.basin("backup authority authority.key --dir desk -o saved");
+    let backup = backup.env("BASIN_PASSPHRASE_FILE", "passphrase").output().unwrap();
+    assert!(!backup.status.success() && !rig.path("saved").exists());
+    for said in [backup.stderr, rig.basin(sign).output().unwrap().stderr] {
+        assert!(String::from_utf8(said).unwrap().contains("holds no list number"));
+    }
+    assert!(rig.ok("order show o").contains("list 33,"));
+}
+
+#[test]
+fn a_station_that_waits_for_its_charter_takes_it_from_a_second_join() {
+    let rig = chartered();
+    rig.write("trace.csv", "seconds,level_mm\n0,1234\n");
+    rig.write("sensor.toml", "kind = 'trace'\npath = 'trace.csv'\ntrace_start_ms = 0\n");
+    let address = format!("127.0.0.1:{}", basin_cluster::free_ports(1).unwrap());
+    let join = format!(
+        "join desk/basin.enrolment station r01-s04 --sensor sensor.toml --address {address} --dir site --no-start"
+    );
+    rig.ok(&join);
+    let mut station = std::process::Command::new("sh");
+    station.args(["-c", "exec \"$0\" station site/config.toml 2>log", env!("CARGO_BIN_EXE_basin")]);
+    station.current_dir(rig.path(""));
+    rig.write("log", "");
+    let _station = Stopped::spawn(station);
+    eventually("its wait", || rig.read("log").contains("none shows a charter").then_some(()));
+    rig.ok("enrol desk");
+    rig.ok(&join);
+    eventually("its start", || ask(&address, "/healthz"));
 }

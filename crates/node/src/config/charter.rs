@@ -32,7 +32,7 @@ pub struct CharterFile {
     pub tolerance_mm: Option<u32>,
     #[serde(with = "text::node_key")]
     pub authority: NodeKey,
-    /// The authority's, in hexadecimal. Only a founder that fetches its charter needs it.
+    /// The authority's, in hexadecimal. A charter that was written by hand or by `basin init` has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub signature: Option<String>,
     pub founders: Vec<MemberEntry>,
@@ -69,10 +69,16 @@ impl CharterFile {
         read_toml(path)
     }
 
-    /// Checks all but the signature.
+    /// Checks it, with its signature if it has one. Whether its authority is the right one is for the
+    /// caller to know.
     pub fn roster(&self) -> Result<Roster> {
         let charter = self.clone().into();
-        check(&charter).map(|()| charter)
+        check(&charter)?;
+        ensure!(
+            self.signature.is_none() || self.is_signed_by(&self.authority),
+            "it has been changed since it was signed: fetch it again from the authority's machine"
+        );
+        Ok(charter)
     }
 
     pub fn signed_by(self, authority: &Identity) -> Self {

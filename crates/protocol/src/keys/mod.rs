@@ -36,6 +36,7 @@ pub use self::carrier::Carrier;
 pub use self::holder::{Holder, Step};
 pub use self::parts::Unwrapper;
 pub use self::planner::{Planner, Situation};
+pub use self::renewal::is_outdated;
 pub use self::repair::{Batch, Repair, Repairer, help};
 pub use self::vault::{HeldShare, Vault};
 pub use self::wipes::Wipes;

@@ -10,7 +10,7 @@ const SPREAD_MS: u64 = DAY_MS / 8;
 ///
 /// A witness that leaves takes its parts along, and only an erasure makes those useless. One that
 /// joins needs no new sharing, since each station splits its present share again (K5).
-pub(super) fn is_outdated(sharing: &SharingRef, roster: &KnownRoster, rosters: &Rosters) -> bool {
+pub fn is_outdated(sharing: &SharingRef, roster: &KnownRoster, rosters: &Rosters) -> bool {
     let Some(holders) = rosters.get(sharing.generation) else { return false };
     let since = rosters.since(sharing.generation).iter();
     let mut keepers =

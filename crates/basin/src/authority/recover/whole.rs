@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use basin_cluster::{Moved, Plan, Running, relocate};
+use basin_cluster::{Address, Moved, Running, mark_as_lost, relocate};
 use basin_node::keys::load_identity;
 use basin_protocol::statement::encode;
 use basin_reading::{Member, ReachId};
@@ -42,10 +42,21 @@ impl WholeArgs {
         self.terms.check(office.registers.iter(), self.incoming.len())?;
         let (_locks, mut couriers) = office.couriers(&self.reaches(&office)).await?;
         self.check_are_stopped(&office, &couriers).await?;
-        self.move_witnesses(&office)?;
-        let plan = Plan::load(&office.layout)?;
+        // Until the recovery is signed, a witness that works stays where the roster has it.
+        let mut moved = Vec::new();
+        for (name, address) in &self.terms.moves {
+            if !answers_as_listed(&couriers, name).await {
+                moved.push((name.clone(), address.clone()));
+            } else {
+                let (old, new) = office.plan.site(name).map(|it| (it, it.at(address)))?;
+                let can_listen = !new.is_here() || new.port == old.port || new.is_free();
+                ensure!(can_listen, "{name} could not listen on {address}, so nothing is signed");
+            }
+        }
+        in_each(&couriers, async |it| self.await_those_that_stay(it, &moved).await).await?;
+        move_witnesses(&office, &couriers, &moved).await?;
+        let servers = Vec::from_iter(moved.iter().map(|(_, address)| address.to_string()));
         let reaches = in_each(&mut couriers, async |courier| {
-            let servers = self.await_those_that_stay(&plan, courier).await?;
             // That hands in a recovery which an interrupted run has only saved.
             courier.ask().await?;
             let evidence = collect(courier, &servers).await?;
@@ -62,6 +73,8 @@ impl WholeArgs {
         let orders = self.terms.sign(&office.signer, &reaches, &newcomers, &path)?;
         // The operator's time to read does not count.
         couriers.iter_mut().for_each(|it| it.deadline += asked.elapsed());
+        let moves = move_witnesses(&office, &couriers, &self.terms.moves).await;
+        moves.context("the recovery is signed, but not sent")?;
         let elsewhere = in_each(couriers.iter().zip(&orders), async |(courier, order)| {
             countersign_here(&office, courier, order).await
         });
@@ -93,10 +106,8 @@ impl WholeArgs {
     /// No machine can tell that a witness is gone. But this one may be able to tell that it is not.
     async fn check_are_stopped(&self, office: &Office, couriers: &[Courier]) -> Result<()> {
         for name in &self.terms.lost {
-            let listed = couriers.iter().find_map(|it| Some((it, it.register.last_named(name)?)));
-            if let Some((courier, witness)) = listed
-                && (Running::find(&office.layout, &witness.name).is_some()
-                    || courier.answer_of(witness).await.is_some())
+            if Running::find(&office.layout, &name.to_lowercase()).is_some()
+                || answers_as_listed(couriers, name).await
             {
                 bail!(
                     "{name} is still running, so nothing is signed: stop it for good, or `basin swap` it"
@@ -106,36 +117,23 @@ impl WholeArgs {
         Ok(())
     }
 
-    fn move_witnesses(&self, office: &Office) -> Result<()> {
-        for (name, address) in &self.terms.moves {
-            match relocate(&office.layout, name, address)? {
-                Moved::Before => {}
-                Moved::Stopped => newcomers::start(&office.layout, vec![name.clone()])?,
-                Moved::Packed(pack) => bail!(
-                    "start {name} at {address} with what is in {}, and run this command again",
-                    pack.display()
-                ),
-            }
+    /// Those that countersign leave the log, so none does unless all can.
+    async fn await_those_that_stay(
+        &self,
+        courier: &Courier,
+        moved: &[(String, Address)],
+    ) -> Result<()> {
+        let gone = self.terms.lost.iter().chain(moved.iter().map(|(name, _)| name));
+        let stays = |it: &Member| !gone.clone().any(|name| name.eq_ignore_ascii_case(&it.name));
+        for witness in courier.register.newest().witnesses.iter().filter(|it| stays(it)) {
+            await_answer(courier, witness).await.with_context(|| {
+                format!(
+                    "nothing is signed: start {0}, or give --out {0} if it is lost for good",
+                    witness.name
+                )
+            })?;
         }
         Ok(())
-    }
-
-    /// Returns their addresses. Those that countersign leave the log, so none does unless all can.
-    async fn await_those_that_stay(&self, plan: &Plan, courier: &Courier) -> Result<Vec<String>> {
-        let is_lost =
-            |it: &Member| self.terms.lost.iter().any(|n| n.eq_ignore_ascii_case(&it.name));
-        let (roster, mut addresses) = (courier.register.newest(), Vec::new());
-        for witness in roster.witnesses.iter().filter(|it| !is_lost(it)) {
-            let moved = self.terms.moves.iter().any(|(name, _)| *name == witness.name);
-            let http =
-                if moved { plan.site(&witness.name)?.address() } else { witness.http.clone() };
-            let witness = Member { http, ..Member::clone(witness) };
-            await_answer(courier, &witness).await.with_context(|| {
-                format!("start {0}, or give --out {0} if it is lost for good", witness.name)
-            })?;
-            addresses.push(witness.http);
-        }
-        Ok(addresses)
     }
 
     /// Provisions and starts the new witnesses, and returns their entries.
@@ -153,16 +151,50 @@ impl WholeArgs {
             };
             let mut requests = Vec::from_iter(served.iter().map(swap));
             let packs = newcomers::provide(&office.layout, couriers, &mut requests)?;
+            mark_as_lost(&office.layout, name, &self.terms.lost)?;
             ensure!(packs.is_empty(), "{}, and then run this command again", packs.join(".\n"));
             let Some(Newcomer::Entry(entry)) = requests.iter().find_map(|it| it.action.newcomer())
             else {
                 bail!("{name} could not be provisioned");
             };
-            in_each(served, async |it| await_answer(it, entry).await).await?;
+            in_each(served, async |it| await_answer(it, entry).await)
+                .await
+                .context("nothing is signed")?;
             entries.push(entry.clone());
         }
         Ok(entries)
     }
+}
+
+/// Whether this witness answers at the address that a roster gives it.
+async fn answers_as_listed(couriers: &[Courier], name: &str) -> bool {
+    match couriers.iter().find_map(|it| Some((it, it.register.last_named(name)?))) {
+        Some((courier, witness)) => courier.answer_of(witness).await.is_some(),
+        None => false,
+    }
+}
+
+/// Returns once each answers at its new address.
+async fn move_witnesses(
+    office: &Office,
+    couriers: &[Courier],
+    moves: &[(String, Address)],
+) -> Result<()> {
+    for (name, address) in moves {
+        match relocate(&office.layout, name, address)? {
+            Moved::Before => {}
+            Moved::Stopped => newcomers::start(&office.layout, vec![name.clone()])?,
+            Moved::Packed(pack) => bail!(
+                "start {name} at {address} with what is in {}, and run this command again",
+                pack.display()
+            ),
+        }
+        for (courier, old) in couriers.iter().filter_map(|it| Some((it, it.register.member(name)?)))
+        {
+            await_answer(courier, &Member { http: address.to_string(), ..old.clone() }).await?;
+        }
+    }
+    Ok(())
 }
 
 async fn await_answer(courier: &Courier, witness: &Member) -> Result<()> {
@@ -171,7 +203,7 @@ async fn await_answer(courier: &Courier, witness: &Member) -> Result<()> {
         let (reach, Member { name, http, .. }) = (courier.reach, witness);
         ensure!(
             began.elapsed() < START_PATIENCE && !courier.is_out_of_time(),
-            "{name} does not answer for {reach} at {http}, so nothing is signed"
+            "{name} does not answer for {reach} at {http}"
         );
         courier.rest().await;
     }

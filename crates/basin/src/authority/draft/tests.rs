@@ -1,0 +1,157 @@
+use basin_protocol::roster::Rosters;
+
+use super::*;
+use crate::authority::checks::check;
+use crate::authority::fixture::{amended, charter, identity, member};
+
+fn register() -> Register {
+    Rosters::new(charter(), 0).into()
+}
+
+/// List 1 has these changes left to make.
+fn waiting(changes: &[Change]) -> Standing {
+    let steps = Step::sequence(&charter(), changes.to_vec());
+    let list = List { number: 1, expires_ms: 9000, steps, without: BTreeSet::new() };
+    Standing { has_key: true, last_number: 1, unfinished: Some(list), ..Standing::default() }
+}
+
+fn idle() -> Standing {
+    Standing { has_key: true, ..Standing::default() }
+}
+
+/// List 1 has yet to erase old shares without s4.
+fn retiring() -> Standing {
+    let mut standing = Standing { has_old_shares: true, ..waiting(&[]) };
+    standing.unfinished.as_mut().unwrap().without.insert(member(4).key);
+    standing
+}
+
+fn plan_in(register: &Register, standing: &Standing, actions: &[Action]) -> Result<Draft> {
+    let request = |action: &Action| {
+        let without = Vec::from_iter(matches!(action, Action::Retire).then(|| "s4".into()));
+        Request { reach: Some(register.reach()), without, ..action.clone().into() }
+    };
+    let draft = draft(register, standing, &Vec::from_iter(actions.iter().map(request)), 1000)?;
+    check(&[(register.clone(), draft.list.clone())], &[]).map(|_| draft)
+}
+
+fn plan(standing: &Standing, actions: &[Action]) -> Draft {
+    plan_in(&register(), standing, actions).unwrap()
+}
+
+fn refusal(standing: &Standing, actions: &[Action]) -> String {
+    format!("{:#}", plan_in(&register(), standing, actions).err().unwrap())
+}
+
+fn changes(list: &List) -> Vec<Change> {
+    list.steps.iter().map(|it| it.change.clone()).collect()
+}
+
+fn swap(outgoing: &str, incoming: &str) -> Action {
+    Action::Swap { outgoing: outgoing.into(), incoming: Newcomer::Named(incoming.into()) }
+}
+
+fn add_witness(name: &str) -> Action {
+    Action::AddWitness(Newcomer::Named(name.into()))
+}
+
+fn delta(ms: u64) -> Action {
+    Action::Set(Change::DeltaMs(ms))
+}
+
+fn eviction() -> Change {
+    Change::Vacate(member(2).key)
+}
+
+#[test]
+fn a_cancellation_is_signed_and_outnumbers_orders_that_the_signer_has_forgotten() {
+    for standing in [idle(), waiting(&[eviction()]), retiring()] {
+        let draft = plan(&standing, &[Action::Cancel]);
+        assert!(draft.asks_for_something());
+        assert!(draft.list.steps.is_empty() && draft.list.without.is_empty());
+        assert!(draft.list.number > standing.last_number + 30);
+    }
+}
+
+#[test]
+fn a_row_with_the_present_value_takes_a_waiting_step_back() {
+    let (peer, http) = ("b:1".into(), "b:1".into());
+    let moved = Change::Readdress { member: member(11).key, peer, http };
+    let stay = Action::Move { name: "s11".into(), peer: "a:1".into(), http: "a:1".into() };
+    let tables = [(member(1).key, Some(vec![(0, 0), (9, 19)].try_into().unwrap()))].into();
+    let calibrated = Calibration { tables, ..Calibration::default() }.into();
+    let no_table = Action::Calibrate { station: "s1".into(), table: None };
+    for (old, row) in [(Change::DeltaMs(100), delta(150)), (moved, stay), (calibrated, no_table)] {
+        let (old, row) = ([old], [row]);
+        assert!(!plan(&idle(), &row).asks_for_something());
+        let draft = plan(&waiting(&old), &row);
+        assert!(draft.asks_for_something() && draft.list.steps.is_empty());
+        assert_eq!(draft.succession.taken_back, old);
+    }
+}
+
+#[test]
+fn no_row_is_called_done_that_an_earlier_row_or_order_undoes() {
+    assert_eq!(changes(&plan(&idle(), &[delta(100), delta(150)]).list), []);
+    assert_eq!(changes(&plan(&idle(), &[delta(100), delta(120)]).list), [Change::DeltaMs(120)]);
+    let vacated = [swap("s1", "s6"), Action::Vacate("s6".into())];
+    assert!(refusal(&idle(), &vacated).contains("brings s6 in"));
+    let removed = [add_witness("w5"), Action::RemoveWitness("w5".into())];
+    assert!(refusal(&idle(), &removed).contains("brings w5 in"));
+    let leaving = waiting(&[Change::RemoveWitness(member(11).key)]);
+    assert!(refusal(&leaving, &[add_witness("s11")]).contains("removes s11"));
+}
+
+#[test]
+fn a_retire_is_lost_neither_to_the_next_plan_nor_to_a_new_key() {
+    assert_eq!(plan(&retiring(), &[delta(100)]).list.without, [member(4).key].into());
+    let erased = Standing { has_old_shares: false, ..retiring() };
+    assert!(plan(&erased, &[delta(100)]).list.without.is_empty());
+
+    let key = || Action::Set(Change::Authority(identity(98).key()));
+    assert!(refusal(&idle(), &[Action::Retire, key()]).contains("one after the other"));
+    assert!(refusal(&retiring(), &[key()]).contains("one after the other"));
+    assert_eq!(plan(&retiring(), &[Action::Cancel, key()]).list.steps.len(), 1);
+}
+
+#[test]
+fn orders_that_would_cancel_a_later_eviction_are_not_sent() {
+    let send = |actions: &[Action], standing| {
+        let Draft { list, succession, .. } = plan(&idle(), actions);
+        succession.check_before(&register(), &standing, &List { number: 2, ..list })
+    };
+    let refusal = |standing| send(&[delta(100)], standing).unwrap_err().to_string();
+    assert!(refusal(waiting(&[eviction()])).contains("vacate the seat of s2"));
+    assert!(refusal(retiring()).contains("without s4"));
+    send(&[delta(100)], waiting(&[])).unwrap();
+    send(&[Action::Vacate("s2".into())], waiting(&[eviction()])).unwrap();
+    send(&[Action::Cancel], waiting(&[eviction()])).unwrap();
+}
+
+#[test]
+fn a_cancellation_that_comes_after_its_step_fails() {
+    let Draft { list, succession, .. } = plan(&waiting(&[eviction()]), &[Action::Cancel]);
+    succession.check_after(&register(), 0, &list).unwrap();
+    let late = succession.check_after(&amended(eviction()).into(), 0, &list);
+    assert!(late.unwrap_err().to_string().contains("too late"));
+}
+
+#[test]
+fn a_failed_command_leaves_only_the_earlier_orders() {
+    let before = waiting(&[Change::DeltaMs(100)]);
+    let failed = plan(&before, &[swap("s1", "s6"), Action::Retire]);
+    let now = Standing { unfinished: Some(failed.list.clone()), ..idle() };
+    assert_eq!(failed.earlier_orders(&before, &now), before.unfinished);
+}
+
+#[test]
+fn one_list_brings_in_two_witnesses_that_have_no_address_yet() {
+    assert_eq!(plan(&idle(), &[add_witness("w5"), add_witness("w6")]).fresh, [0, 1]);
+}
+
+#[test]
+fn a_witness_that_was_there_all_along_has_replaced_nobody() {
+    let register = amended(Change::RemoveWitness(member(14).key)).into();
+    let refusal = plan_in(&register, &idle(), &[swap("s14", "s13")]).err().unwrap();
+    assert!(refusal.to_string().contains("did not take its place"));
+}
