@@ -353,3 +353,20 @@ def test_stations_that_were_paused_report_no_level_of_a_gauge_that_froze_meanwhi
             os.kill(pid, signal.SIGCONT)
         assert basin.next_outcome()["status"] == "missed"
         assert basin.latest()["epoch"] < woken
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells such a file from a recording")
+def test_known_issue_a_logger_that_died_unseen_gives_no_level(station_file, tmp_path):
+    day_ago = int(time.time()) - 86_400
+    (tmp_path / "t.csv").write_text(f"seconds,level_mm\n{day_ago},3410\n{day_ago + 5},3412\n")
+    sensor = f'[sensor]\nkind = "trace"\npath = "{tmp_path}/t.csv"\ntrace_start_ms = 0\n'
+    with samples(station_file(sensor)) as lines:
+        assert next(lines) != "3412 mm"
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells such a gauge from a still river")
+def test_known_issue_a_frozen_gauge_without_a_counter_gives_no_level(station_file):
+    with tcp_gauge(1000) as gauge:
+        gauge.measuring = False
+        with samples(station_file(gauge.sensor())) as lines:
+            assert not soon(lines, "1000 mm")
