@@ -105,13 +105,16 @@ mod tests {
             schedule: SCHEDULE,
             charter: [1; 32],
             roster: [2; 32],
+            scale: Default::default(),
+            datum: None,
             stations: stations.map(|it| (format!("s{it}"), key(it))).collect(),
             witnesses: Vec::new(),
         }
     }
 
     fn report(station: u8, epoch: Epoch, level_mm: i32) -> ReportEventJson {
-        let text = Report { charter: [1; 32], epoch, level_mm }.message();
+        let text =
+            Report { charter: [1; 32], epoch, level_mm, scale: Default::default() }.message();
         let signature = SigningKey::from_bytes(&[station; 32]).sign(text.as_bytes()).to_bytes();
         let (station, signature) = (format!("s{station}"), Signature::from_bytes(&signature));
         ReportEventJson { epoch, report: ReportJson { station, level_mm, signature } }

@@ -22,6 +22,8 @@ mod reading;
 mod report;
 #[cfg(feature = "roster")]
 mod roster;
+#[cfg(feature = "roster")]
+mod scale;
 mod schedule;
 #[cfg(feature = "roster")]
 mod scorecard;
@@ -44,6 +46,8 @@ pub use reading::{GenuineReading, Message, Outcome, Reading, SignedReading};
 pub use report::{Report, SignedReport, bound_mm};
 #[cfg(feature = "roster")]
 pub use roster::{Annex, ChainPosition, Member, NodeKey, Recovered, Roster, Settings, is_word};
+#[cfg(feature = "roster")]
+pub use scale::Scale;
 pub use schedule::{Epoch, Schedule};
 #[cfg(feature = "roster")]
 pub use scorecard::{Fault, Grade, Score, Scorecard};

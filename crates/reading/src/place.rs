@@ -20,6 +20,12 @@ pub struct Datum(String);
 
 impl Datum {
     pub const MAX_BYTES: usize = 100;
+
+    /// Whether both name one datum, or neither names any. Case and spaces do not count.
+    pub fn are_same(one: Option<&Self>, other: Option<&Self>) -> bool {
+        let plain = |datum: &Self| datum.0.to_lowercase().replace(' ', "");
+        one.map(plain) == other.map(plain)
+    }
 }
 
 impl TryFrom<String> for Datum {

@@ -5,7 +5,7 @@ use alloc::string::String;
 use alloc::vec::Vec;
 
 use crate::key::Hex;
-use crate::{BadSignature, Epoch, GroupKey, NodeKey, Quorum, Signature};
+use crate::{BadSignature, Epoch, GroupKey, NodeKey, Quorum, Scale, Signature};
 
 /// A station's level at an epoch's tick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,17 +15,20 @@ pub struct Report {
     pub charter: [u8; 32],
     pub epoch: Epoch,
     pub level_mm: i32,
+    /// The scale that the station has put its gauge's stage on. The report counts on no other.
+    pub scale: Scale,
 }
 
 impl Report {
     /// The text that the station's identity signs.
     pub fn message(&self) -> String {
-        let Self { charter, epoch, level_mm } = self;
-        format!("basin report v1\ncharter {}\nepoch {epoch}\nlevel_mm {level_mm}\n", Hex(charter))
+        let Self { charter, epoch, level_mm, scale } = self;
+        let charter = Hex(charter);
+        format!("basin report v1\ncharter {charter}\nepoch {epoch}\nlevel_mm {level_mm}\n{scale}")
     }
 }
 
-/// A report of a known reach and epoch, which is worth nothing until [`SignedReport::verify`] passes.
+/// A report of a known reach, epoch and scale, which is worth nothing until [`SignedReport::verify`] passes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SignedReport {
     pub station: NodeKey,
@@ -36,9 +39,14 @@ pub struct SignedReport {
 impl SignedReport {
     /// Whether `self.station` signed this. The caller must still check that the key is one of the
     /// epoch's stations, and count each station once.
-    pub fn verify(&self, charter: [u8; 32], epoch: Epoch) -> Result<(), BadSignature> {
+    pub fn verify(
+        &self,
+        charter: [u8; 32],
+        epoch: Epoch,
+        scale: Scale,
+    ) -> Result<(), BadSignature> {
         let key = GroupKey::from_bytes(&self.station.0).map_err(|_| BadSignature)?;
-        let report = Report { charter, epoch, level_mm: self.level_mm };
+        let report = Report { charter, epoch, level_mm: self.level_mm, scale };
         key.verify(report.message().as_bytes(), &self.signature)
     }
 }

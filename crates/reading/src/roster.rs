@@ -10,7 +10,7 @@ use core::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::key::Hex;
-use crate::{Datum, Epoch, Position, Quorum, ReachId, Schedule, WitnessQuorum};
+use crate::{Datum, Epoch, Position, Quorum, ReachId, Scale, Schedule, WitnessQuorum};
 
 /// The Ed25519 public key by which a station, a witness or the authority is known.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -115,6 +115,8 @@ pub struct Annex {
     pub tables: BTreeMap<NodeKey, [u8; 32]>,
     pub recovered: Option<Recovered>,
     pub datum: Option<Datum>,
+    /// It changes with the datum, and with the table of any station that reports.
+    pub scale: Scale,
     /// Of the section whose stage the reach publishes.
     pub reference: Option<Position>,
     /// Of each station's gauge.
@@ -235,6 +237,7 @@ impl fmt::Display for Roster {
         for (station, table) in &self.annex.tables {
             writeln!(f, "table {station} {}", Hex(table))?;
         }
+        self.annex.scale.fmt(f)?;
         if let Some(datum) = &self.annex.datum {
             writeln!(f, "datum {datum}")?;
         }

@@ -1,4 +1,4 @@
-//! A voucher: the group key's word for who a reach's members are (S6).
+//! A voucher: the group key's word for who a reach's members are, and what its levels are measured from (S6).
 //!
 //! A client that pins only the group key, as a dam does, learns from it whose signatures count.
 
@@ -9,7 +9,10 @@ use core::fmt;
 
 use crate::key::Hex;
 use crate::roster::is_word;
-use crate::{BadSignature, Epoch, GroupKey, Member, NodeKey, ReachId, Roster, Schedule, Signature};
+use crate::{
+    BadSignature, Datum, Epoch, GroupKey, Member, NodeKey, ReachId, Roster, Scale, Schedule,
+    Signature,
+};
 
 /// What the group key says of one roster. It never expires: a later voucher replaces it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,6 +29,8 @@ pub struct Voucher {
     /// Names and identity keys, in the roster's order.
     pub stations: Vec<(String, NodeKey)>,
     pub witnesses: Vec<(String, NodeKey)>,
+    pub scale: Scale,
+    pub datum: Option<Datum>,
 }
 
 impl Voucher {
@@ -41,12 +46,16 @@ impl Voucher {
             roster: roster_digest,
             stations: identities(&roster.stations),
             witnesses: identities(&roster.witnesses),
+            scale: roster.annex.scale,
+            datum: roster.annex.datum.clone(),
         }
     }
 
     /// The date counts first, because a reach that is recovered may use a generation again.
+    /// Up to data format 8 a voucher left the datum out, so its roster is vouched for again.
     pub fn replaces(&self, other: &Self) -> bool {
-        (self.from_epoch, self.generation) > (other.from_epoch, other.generation)
+        let rank = |it: &Self| (it.from_epoch, it.generation, it.datum.is_some());
+        rank(self) > rank(other)
     }
 
     pub fn station_key(&self, name: &str) -> Option<NodeKey> {
@@ -69,7 +78,8 @@ impl fmt::Display for Voucher {
         for (role, members) in [("station", &self.stations), ("witness", &self.witnesses)] {
             members.iter().try_for_each(|(name, key)| writeln!(f, "{role} {name} {key}"))?;
         }
-        Ok(())
+        self.scale.fmt(f)?;
+        self.datum.iter().try_for_each(|datum| writeln!(f, "datum {datum}"))
     }
 }
 

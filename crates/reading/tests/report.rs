@@ -1,24 +1,28 @@
 //! A report's text, and the bound that reports give.
 
-use basin_reading::{NodeKey, Quorum, Report, Signature, SignedReport, bound_mm};
+use basin_reading::{NodeKey, Quorum, Report, Scale, Signature, SignedReport, bound_mm};
 use ed25519_dalek::{Signer, SigningKey};
 
 #[test]
-fn a_report_is_plain_ed25519_over_a_text_that_binds_reach_epoch_and_level() {
+fn a_report_is_plain_ed25519_over_a_text_that_binds_reach_epoch_level_and_scale() {
+    let (scale, later) = (Scale::default(), Scale { from_epoch: 70 });
     let text = format!("basin report v1\ncharter {}\nepoch 77\nlevel_mm -12\n", "0a".repeat(32));
-    assert_eq!(Report { charter: [10; 32], epoch: 77, level_mm: -12 }.message(), text);
+    let said = Report { charter: [10; 32], epoch: 77, level_mm: -12, scale };
+    assert_eq!(said.message(), text);
+    assert_eq!(Report { scale: later, ..said }.message(), format!("{text}scale 70\n"));
     let [key, other] = [1, 2].map(|seed| SigningKey::from_bytes(&[seed; 32]));
     let report = SignedReport {
         station: NodeKey(key.verifying_key().to_bytes()),
         level_mm: -12,
         signature: Signature::from_bytes(&key.sign(text.as_bytes()).to_bytes()),
     };
-    assert!(report.verify([10; 32], 77).is_ok());
-    assert!(report.verify([11; 32], 77).is_err());
-    assert!(report.verify([10; 32], 78).is_err());
-    assert!(SignedReport { level_mm: 12, ..report }.verify([10; 32], 77).is_err());
+    assert!(report.verify([10; 32], 77, scale).is_ok());
+    assert!(report.verify([10; 32], 77, later).is_err());
+    assert!(report.verify([11; 32], 77, scale).is_err());
+    assert!(report.verify([10; 32], 78, scale).is_err());
+    assert!(SignedReport { level_mm: 12, ..report }.verify([10; 32], 77, scale).is_err());
     let station = NodeKey(other.verifying_key().to_bytes());
-    assert!(SignedReport { station, ..report }.verify([10; 32], 77).is_err());
+    assert!(SignedReport { station, ..report }.verify([10; 32], 77, scale).is_err());
 }
 
 #[test]

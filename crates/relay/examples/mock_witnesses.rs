@@ -130,8 +130,13 @@ impl Reach {
     async fn keep_signing(self) {
         let level_mm = LEVELS_MM[usize::from(self.group.reach.0.is_multiple_of(10))];
         for epoch in self.archives[0].newest(0..=Epoch::MAX).unwrap() + 1.. {
-            let text =
-                Report { charter: self.rosters.charter().scope.0, epoch, level_mm }.message();
+            let text = Report {
+                charter: self.rosters.charter().scope.0,
+                epoch,
+                level_mm,
+                scale: Default::default(),
+            }
+            .message();
             let report = |by: &Identity| SignedReport {
                 station: by.key(),
                 level_mm,

@@ -63,7 +63,7 @@ fn genuine_news(reach: &Reach, epoch: Epoch, claims: &[ReportJson]) -> Vec<Signe
         Some(claims.iter().find(|it| it.station == station.name)?.signed_by(station.key))
     });
     let news = claimed.filter(|report| held.iter().all(|it| it.station != report.station));
-    news.filter(|it| it.verify(roster.charter_scope.0, epoch).is_ok()).collect()
+    news.filter(|it| it.verify(roster.charter_scope.0, epoch, roster.annex.scale).is_ok()).collect()
 }
 
 /// Takes what a source has of these epochs, which fit one answer.

@@ -5,8 +5,7 @@ use std::sync::Arc;
 use basin_protocol::Identity;
 use basin_protocol::agreement::statistic::sound_levels;
 use basin_protocol::agreement::{
-    Bid, ClosedView, Grounded, Measured, Proposal, Report, ReportList, SignedBid, Step, Viewed,
-    level_digest,
+    Bid, ClosedView, Grounded, Proposal, Report, ReportList, SignedBid, Step, Viewed, level_digest,
 };
 use basin_protocol::consensus::{self, FIRST_ROUND, Phase, Settled, Span};
 use basin_protocol::history::{self, Learned};
@@ -69,8 +68,7 @@ impl Plot {
     }
 
     pub fn report_of(&self, liar: &Identity, level_mm: i32) -> Report {
-        let measured = Measured { epoch: self.epoch(), level_mm };
-        Report { level_mm, signature: measured.sign(self.instance.roster.charter_scope, liar) }
+        Report::new(&self.instance.roster, self.epoch(), level_mm, liar)
     }
 
     /// These reports, signed. `None` if it lacks an honest one.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use basin_protocol::agreement::{Grounded, Measured, Proposal, Report, ReportList};
+use basin_protocol::agreement::{Grounded, Proposal, Report, ReportList};
 use basin_protocol::consensus::{FIRST_ROUND, Phase, Settled, Span, Vote};
 use basin_protocol::seats::Seat;
 use basin_protocol::signing::{Call, Topic};
@@ -19,8 +19,7 @@ impl World {
         let node = self.node(station);
         let (roster, _) = self.rosters.last_listing(&node.member.key).expect("it was a member");
         let seat = roster.station_seat(&node.member.key).expect("it is a station");
-        let signature = Measured { epoch, level_mm }.sign(roster.charter_scope, &node.identity);
-        (seat, Report { level_mm, signature })
+        (seat, Report::new(roster, epoch, level_mm, &node.identity))
     }
 
     /// A permit with the prevotes and precommits of just these witnesses of one roster.

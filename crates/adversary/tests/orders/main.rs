@@ -2,6 +2,7 @@
 #![cfg(test)]
 
 mod among_liars;
+mod calibrations;
 mod crashes;
 mod days;
 mod hidden_rosters;

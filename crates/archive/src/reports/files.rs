@@ -1,7 +1,7 @@
 //! A relay's reports on disk.
 //!
 //! Each seat has a fixed place in each epoch: a level, a signature and a checksum, 72 bytes in all. The
-//! checksum also covers the epoch and the author's key, so an empty, torn or misplaced entry reads as no
+//! checksum also covers the epoch, its scale and the author's key, so an empty, torn or misplaced entry reads as no
 //! report. A file is synced before a client is given its newest reports, and at a stop. What else a power
 //! cut loses is fetched again from whoever still has it.
 
@@ -13,7 +13,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
-use basin_reading::{Epoch, NodeKey, Roster, Signature, SignedReport};
+use basin_reading::{Epoch, NodeKey, Roster, Scale, Signature, SignedReport};
 
 use super::vouchers::Vouchers;
 use crate::blocks::write_at;
@@ -90,7 +90,13 @@ impl ReportFiles {
         let number = *lock(&self.numbers).get(&(epoch / FILE_EPOCHS))?;
         let entries = self.entries(&File::open(path(&self.dir, number, REPORTS)).ok()?, epoch);
         let seats = entries.chunks(ENTRY_BYTES).zip(&roster.stations);
-        Some(seats.filter_map(|(entry, station)| decode(epoch, station.key, entry)).collect())
+        Some(
+            seats
+                .filter_map(|(entry, station)| {
+                    decode((epoch, roster.annex.scale), station.key, entry)
+                })
+                .collect(),
+        )
     }
 
     /// Adds to what the epoch has already.
@@ -113,7 +119,7 @@ impl ReportFiles {
         let mut entries = self.entries(&file, epoch);
         for (entry, station) in entries.chunks_mut(ENTRY_BYTES).zip(&roster.stations) {
             if let Some(report) = reports.iter().find(|it| it.station == station.key) {
-                encode(epoch, report, entry);
+                encode((epoch, roster.annex.scale), report, entry);
             }
         }
         write_at(&file, &entries, self.offset(epoch)).map(drop).map_err(at(&path))
@@ -191,23 +197,24 @@ impl ReportFiles {
     }
 }
 
-fn checksum(epoch: Epoch, station: NodeKey, body: &[u8]) -> [u8; 4] {
+fn checksum((epoch, scale): (Epoch, Scale), station: NodeKey, body: &[u8]) -> [u8; 4] {
     let mut hasher = crc32fast::Hasher::new();
     [&epoch.to_le_bytes()[..], &station.0, body].into_iter().for_each(|it| hasher.update(it));
+    hasher.update(scale.to_string().as_bytes());
     // Never zero, so that an empty entry cannot pass by chance.
     hasher.finalize().max(1).to_le_bytes()
 }
 
-fn encode(epoch: Epoch, report: &SignedReport, entry: &mut [u8]) {
+fn encode(of: (Epoch, Scale), report: &SignedReport, entry: &mut [u8]) {
     let (body, sum) = entry.split_at_mut(BODY_BYTES);
     body[..4].copy_from_slice(&report.level_mm.to_le_bytes());
     body[4..].copy_from_slice(&report.signature.to_bytes());
-    sum.copy_from_slice(&checksum(epoch, report.station, body));
+    sum.copy_from_slice(&checksum(of, report.station, body));
 }
 
-fn decode(epoch: Epoch, station: NodeKey, entry: &[u8]) -> Option<SignedReport> {
+fn decode(of: (Epoch, Scale), station: NodeKey, entry: &[u8]) -> Option<SignedReport> {
     let (body, sum) = entry.split_at(BODY_BYTES);
     let level_mm = i32::from_le_bytes(*body.first_chunk()?);
     let signature = Signature::from_bytes(body.last_chunk()?);
-    (sum == checksum(epoch, station, body)).then_some(SignedReport { station, level_mm, signature })
+    (sum == checksum(of, station, body)).then_some(SignedReport { station, level_mm, signature })
 }

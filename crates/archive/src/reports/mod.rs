@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, Mutex, OnceLock};
 
-use basin_reading::{Epoch, Member, Outcome, Roster, SignedReport, SignedVoucher, bound_mm};
+use basin_reading::{Epoch, Member, Outcome, Roster, Scale, SignedReport, SignedVoucher, bound_mm};
 use tokio::sync::watch;
 
 pub use self::files::{Finding, ReportFiles};
@@ -33,6 +33,8 @@ pub(crate) struct Reports {
 
 #[derive(Default)]
 struct Recent {
+    /// The scale that they were checked on. They count no more once a calibration of their epoch comes to light.
+    scale: Scale,
     /// One of each station, in the order of their arrival.
     reports: Vec<SignedReport>,
     /// So many of them are in the files.
@@ -53,13 +55,17 @@ impl Archive {
 
     /// Serves verified reports of an epoch near the present at once. A station's first report stays.
     pub fn publish_reports(&self, epoch: Epoch, news: &[SignedReport]) {
-        let held = self.held_reports();
+        let (held, scale) = (self.held_reports(), self.scale_at(epoch));
         let is_known = lock(&held.recent).contains_key(&epoch);
         let saved = if is_known { Vec::new() } else { self.reports(epoch) };
         let mut recent = lock(&held.recent);
         // By distance, since a clock that was far ahead may have come back.
         recent.retain(|other, _| other.abs_diff(epoch) <= RECENT_REPORT_EPOCHS);
-        let reports = &mut recent.entry(epoch).or_default().reports;
+        let entry = recent.entry(epoch).or_default();
+        if entry.scale != scale {
+            *entry = Recent { scale, ..Recent::default() };
+        }
+        let reports = &mut entry.reports;
         for report in saved.iter().chain(news) {
             if reports.iter().all(|it| it.station != report.station) {
                 reports.push(*report);
@@ -81,12 +87,16 @@ impl Archive {
     pub fn save_reports(&self) -> Result<(), StoreError> {
         let recent = &self.held_reports().recent;
         let unsaved = |(epoch, it): (&Epoch, &Recent)| {
-            (it.saved < it.reports.len()).then(|| (*epoch, it.reports.clone()))
+            (it.saved < it.reports.len()).then(|| (*epoch, it.scale, it.reports.clone()))
         };
         let unsaved = Vec::from_iter(lock(recent).iter().filter_map(unsaved));
-        for (epoch, reports) in unsaved {
-            self.write_reports(epoch, &reports)?;
-            lock(recent).entry(epoch).and_modify(|it| it.saved = reports.len());
+        for (epoch, scale, reports) in unsaved {
+            if scale == self.scale_at(epoch) {
+                self.write_reports(epoch, &reports)?;
+            }
+            if let Some(entry) = lock(recent).get_mut(&epoch).filter(|it| it.scale == scale) {
+                entry.saved = reports.len();
+            }
         }
         self.voucher().map_or(Ok(()), |voucher| self.keep_voucher(voucher))
     }
@@ -136,9 +146,15 @@ impl Archive {
         place.map_or(Ok(()), |(files, roster)| files.write(epoch, &roster, reports))
     }
 
+    pub(crate) fn scale_at(&self, epoch: Epoch) -> Scale {
+        self.roster_at(epoch).map(|it| it.annex.scale).unwrap_or_default()
+    }
+
     /// At most one of each station.
     pub fn reports(&self, epoch: Epoch) -> Vec<SignedReport> {
-        let recent = lock(&self.held_reports().recent).get(&epoch).map(|it| it.reports.clone());
+        let scale = self.scale_at(epoch);
+        let on_scale = |it: &Recent| (it.scale == scale).then(|| it.reports.clone());
+        let recent = lock(&self.held_reports().recent).get(&epoch).and_then(on_scale);
         let saved = || self.report_files()?.read(epoch, &*self.roster_at(epoch)?);
         recent.or_else(saved).unwrap_or_default()
     }
@@ -167,10 +183,12 @@ impl Archive {
         Some(ReportsJson { outcome: OutcomeJson { bound_mm, ..outcome }, reports, voucher: None })
     }
 
-    /// The newest voucher that it holds among those dated at or before the epoch.
+    /// The newest voucher that it holds among those dated at or before the epoch. One of an earlier scale
+    /// would make the epoch's reports look forged.
     pub fn voucher_at(&self, epoch: Epoch) -> Option<Arc<SignedVoucher>> {
         let newest = self.voucher().filter(|it| it.voucher.from_epoch <= epoch);
-        newest.or_else(|| self.report_files()?.vouchers.at(&self.keyed()?.key, epoch))
+        let held = newest.or_else(|| self.report_files()?.vouchers.at(&self.keyed()?.key, epoch));
+        held.filter(|it| it.voucher.scale >= self.scale_at(epoch))
     }
 }
 
@@ -187,7 +205,7 @@ fn by_seat<'a>(
 pub(crate) struct ReportCursor {
     pub arrivals: watch::Receiver<()>,
     /// How many reports of each epoch it has been given.
-    given: BTreeMap<Epoch, usize>,
+    given: BTreeMap<(Epoch, Scale), usize>,
 }
 
 impl ReportCursor {
@@ -202,10 +220,10 @@ impl ReportCursor {
     pub fn news(&mut self, archive: &Archive) -> Vec<ReportEventJson> {
         self.arrivals.mark_unchanged();
         let first = archive.open_epoch().saturating_sub(Self::PAST_EPOCHS);
-        self.given = self.given.split_off(&first);
+        self.given = self.given.split_off(&(first, Scale::default()));
         let mut news = Vec::new();
         for (&epoch, recent) in lock(&archive.held_reports().recent).range(first..) {
-            let given = self.given.insert(epoch, recent.reports.len()).unwrap_or(0);
+            let given = self.given.insert((epoch, recent.scale), recent.reports.len()).unwrap_or(0);
             news.extend(recent.reports.iter().skip(given).map(|it| (epoch, *it)));
         }
         let named = |(epoch, report): (Epoch, SignedReport)| {

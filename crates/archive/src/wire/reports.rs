@@ -66,10 +66,13 @@ impl ReportJson {
         SignedReport { station, level_mm: self.level_mm, signature: self.signature }
     }
 
-    /// Verifies it under the key that a genuine voucher gives its station.
+    /// Verifies it under the key that a genuine voucher gives its station, and on the voucher's scale.
     pub fn check(&self, voucher: &Voucher, epoch: Epoch) -> Result<SignedReport, BadReport> {
         let report = self.signed_by(voucher.station_key(&self.station).ok_or(BadReport::Unlisted)?);
-        report.verify(voucher.charter, epoch).map(|()| report).map_err(|_| BadReport::Forged)
+        report
+            .verify(voucher.charter, epoch, voucher.scale)
+            .map(|()| report)
+            .map_err(|_| BadReport::Forged)
     }
 }
 

@@ -1,6 +1,8 @@
 //! A signed voucher in JSON.
 
-use basin_reading::{Epoch, NodeKey, ReachId, Schedule, Signature, SignedVoucher, Voucher};
+use basin_reading::{
+    Datum, Epoch, NodeKey, ReachId, Scale, Schedule, Signature, SignedVoucher, Voucher,
+};
 use serde::{Deserialize, Serialize};
 
 use super::text;
@@ -20,6 +22,10 @@ pub struct VoucherJson {
     roster: [u8; 32],
     stations: Vec<IdentityJson>,
     witnesses: Vec<IdentityJson>,
+    #[serde(default, skip_serializing_if = "Scale::is_original")]
+    scale: Scale,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    datum: Option<Datum>,
     #[serde(with = "text")]
     signature: Signature,
 }
@@ -44,6 +50,8 @@ impl From<&SignedVoucher> for VoucherJson {
             roster: voucher.roster,
             stations: voucher.stations.iter().cloned().map(identity).collect(),
             witnesses: voucher.witnesses.iter().cloned().map(identity).collect(),
+            scale: voucher.scale,
+            datum: voucher.datum.clone(),
             signature: *signature,
         }
     }
@@ -61,6 +69,8 @@ impl From<VoucherJson> for SignedVoucher {
             roster: json.roster,
             stations: json.stations.into_iter().map(identity).collect(),
             witnesses: json.witnesses.into_iter().map(identity).collect(),
+            scale: json.scale,
+            datum: json.datum,
         };
         Self { voucher, signature: json.signature }
     }

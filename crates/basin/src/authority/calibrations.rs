@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use basin_protocol::orders::Step;
-use basin_protocol::roster::{Calibration, Change, KnownRoster, Table};
-use basin_reading::{NodeKey, Roster};
+use basin_protocol::orders::{List, Step};
+use basin_protocol::roster::{Calibration, Change, KnownRoster, Rosters, Table};
+use basin_reading::{Datum, Epoch, NodeKey, Roster};
 
 /// A step, and the line of the list that asked for it.
 type Wish = (Option<usize>, Step);
@@ -57,6 +57,29 @@ pub fn check(before: &Roster, after: &Roster) -> Result<Option<String>> {
     let warning = format!("{reach} has a datum, so {names} will report nothing until calibrated");
     ensure!(reporting.len() >= needed, "{warning}, and fewer than {needed} stations would be left");
     Ok(Some(warning))
+}
+
+/// Dams and flood stages tell scales apart by the datum's name, so a jump under one name goes unnoticed.
+pub fn warn_of_a_jump(rosters: &Rosters, list: &List, after: &Roster) -> Option<String> {
+    const JUMP_MM: u32 = 1000;
+    let jumps = |(station, table): (&NodeKey, &Option<Table>)| {
+        let (stage_mm, level_mm) =
+            table.as_ref().map_or((0, 0), |it| it.points()[it.points().len() / 2]);
+        let before_mm = rosters.calibrated_mm(station, Epoch::MAX, stage_mm);
+        before_mm.is_some_and(|it| it.abs_diff(level_mm) > JUMP_MM)
+    };
+    let calibrations = list.steps.iter().filter_map(|it| it.change.calibration());
+    let moved: usize =
+        calibrations.map(|it| it.tables.iter().filter(|it| jumps(*it)).count()).sum();
+    let is_named =
+        !Datum::are_same(rosters.newest().annex.datum.as_ref(), after.annex.datum.as_ref());
+    (moved > after.quorum().max_faulty() && !is_named).then(|| {
+        format!(
+            "the levels of {moved} stations of {} move by over {JUMP_MM} mm, and its datum stays. Dams and \
+             flood alerts will take that for the river's doing, unless the list sets a new datum",
+            after.reach
+        )
+    })
 }
 
 /// As a verb phrase.

@@ -48,7 +48,7 @@ pub fn change(register: &Register, list: &List, change: &Change) -> String {
         Change::ToleranceMm(mm) => format!("set tolerance_mm to {}", Tolerance(*mm)),
         Change::Authority(key) => format!("hand the authority over to the key {key}"),
         Change::WireVersion(version) => format!("speak version {version} of the wire format"),
-        Change::Recalibrate(calibration) => {
+        Change::Recalibrate(calibration) | Change::OldRecalibrate(calibration) => {
             calibrations::summary(calibration, |key| names(register, list, [key]))
         }
         Change::Calibrate { station, table: Some(_) } => format!("calibrate {}", name(station)),
@@ -100,7 +100,7 @@ fn particulars(
     );
     match change {
         Change::Calibrate { table: Some(table), .. } => lines.push(calibrations::points(table)),
-        Change::Recalibrate(calibration) => {
+        Change::Recalibrate(calibration) | Change::OldRecalibrate(calibration) => {
             lines
                 .extend(calibrations::particulars(calibration, |key| names(register, list, [key])));
         }

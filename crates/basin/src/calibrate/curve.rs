@@ -61,6 +61,7 @@ pub struct Band {
 
 impl Fit {
     /// Beyond the record the table keeps the shape of `in_force`, which may know of higher floods.
+    /// Its levels must count from the same zero as the reference's.
     pub fn new(stages: &Series, reference: &Series, in_force: Option<&Table>) -> Result<Self> {
         let lag = best_lag(stages, reference);
         let pairs = pairs(stages, reference, lag, 1);
@@ -206,12 +207,15 @@ fn extended(points: Vec<(i32, i32)>, in_force: Option<&Table>) -> Vec<(i32, i32)
             let rise_mm = (slope * f64::from(sign * SLOPE_BASE_MM)).round() as i32;
             return vec![(further(stage_mm), level_mm.saturating_add(rise_mm))];
         };
-        let stages = old.points().iter().map(|it| it.0);
+        // A gauge that is mounted anew shows other stages, and the banks stay at their levels.
+        let shift_mm = stage_mm.saturating_sub(old.stage_mm(level_mm).unwrap_or(stage_mm));
+        let stages = old.points().iter().map(|it| it.0.saturating_add(shift_mm));
         let mut stages = Vec::from_iter(stages.filter(|it| it.cmp(&stage_mm) == sign.cmp(&0)));
         let outermost = stages.iter().copied().max_by_key(|it| it.abs_diff(stage_mm));
         stages.push(further(outermost.unwrap_or(stage_mm)));
-        let shift_mm = level_mm.saturating_sub(old.level_mm(stage_mm));
-        stages.into_iter().map(|it| (it, old.level_mm(it).saturating_add(shift_mm))).collect()
+        let old_mm = |mm: i32| old.level_mm(mm.saturating_sub(shift_mm));
+        let rise_mm = level_mm.saturating_sub(old_mm(stage_mm));
+        stages.into_iter().map(|it| (it, old_mm(it).saturating_add(rise_mm))).collect()
     };
     let (below, above) = (points.clone(), points.iter().rev().copied().collect());
     let mut all = [beyond(below, -1), points, beyond(above, 1)].concat();

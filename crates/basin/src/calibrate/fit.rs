@@ -32,7 +32,8 @@ pub struct Args {
     /// of the stations that are calibrated already]
     #[arg(long, value_name = "STATION|FILE")]
     reference: Option<String>,
-    /// The height of the reference gauge's zero above the datum [default: by its table, or else 0]
+    /// The height of the reference gauge's zero above the datum [default: by its table, or 0 for a
+    /// reach's first datum]
     #[arg(long, requires = "reference", allow_negative_numbers = true)]
     zero_mm: Option<i32>,
     /// What levels are measured from, such as NAVD88. A reach's first tables need it
@@ -44,22 +45,28 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let (register, output) = (args.reach.register().await?, &args.output);
+    let ((register, confirmed), output) = (args.reach.register().await?, &args.output);
     let (roster, reach) = (register.newest(), register.reach());
     let has_datum = args.datum.is_some() || roster.annex.datum.is_some();
     ensure!(has_datum, "{reach} has no datum yet: name it with --datum");
     let is_free = fs::read_dir(output).map_or(true, |mut it| it.next().is_none());
     ensure!(is_free, "{} is not empty", output.display());
 
-    let records = records::read(&args.records, &register)?;
+    let (records, has_reports) = records::read(&args.records, &register)?;
+    let rests_on_tables = !roster.annex.tables.is_empty() && args.zero_mm.is_none();
+    if has_reports || rests_on_tables || args.datum.is_none() {
+        confirmed?;
+    }
     let (reference, is_a_stations) = args.reference(&register, &records)?;
     let reference = reference.without_glitches();
     let seated = roster.stations.iter().filter(|it| !it.is_vacant());
     let seated = Vec::from_iter(seated.map(|it| it.name.to_lowercase()));
     let only = Vec::from_iter(args.only.iter().map(|it| it.to_lowercase()));
+    let shift_mm = args.shift_of_the_zero_mm(&register, &records, &reference);
     let mut fits = BTreeMap::from_iter(seated.iter().chain(&only).map(|station| {
         let stages = records.get(station).context("the records have nothing of it");
-        (station, stages.and_then(|it| Fit::new(it, &reference, table_of(&register, station))))
+        let in_force = table_of(&register, station).and_then(|it| raised(it, shift_mm));
+        (station, stages.and_then(|it| Fit::new(it, &reference, in_force.as_ref())))
     }));
     let followers = seated.iter().filter(|it| accepted(&fits[it]).is_some()).count();
     let compared = seated.iter().filter(|it| fits[it].is_ok()).count();
@@ -94,19 +101,61 @@ pub async fn run(args: Args) -> Result<()> {
 impl Args {
     /// Levels above the datum, and whether they rest on the word of one station.
     fn reference(&self, register: &Register, records: &Records) -> Result<(Series, bool)> {
+        let datum = &register.newest().annex.datum;
+        let zero_mm = || {
+            match datum {
+            None => Ok(self.zero_mm.unwrap_or(0)),
+            Some(datum) => self.zero_mm.with_context(|| {
+                let datum = self.datum.as_ref().unwrap_or(datum);
+                format!("nothing here is known to count from {datum}: give a --reference, and its --zero-mm")
+            }),
+        }
+        };
+        let raise =
+            |stages: &Series| zero_mm().map(|zero| stages.map(|mm| mm.saturating_add(zero)));
+        if self.changes_the_datum(register) {
+            // The tables in force count from the old datum.
+            zero_mm()?;
+        }
         let Some(name) = &self.reference else {
             return Ok((common_level(register, records)?, false));
         };
-        let raise = |mm: i32| mm.saturating_add(self.zero_mm.unwrap_or(0));
         if let Some(stages) = records.get(&name.to_lowercase()) {
-            let table = table_of(register, name).filter(|_| self.zero_mm.is_none());
-            return Ok((stages.map(|mm| table.map_or(raise(mm), |it| it.level_mm(mm))), true));
+            return match table_of(register, name).filter(|_| self.zero_mm.is_none()) {
+                Some(table) => Ok((stages.map(|mm| table.level_mm(mm)), true)),
+                None => Ok((raise(stages)?, true)),
+            };
         }
         let is_a_file = Path::new(name).exists();
         ensure!(is_a_file, "the reference {name:?} is neither a station in the records nor a file");
-        let gauges = Vec::from_iter(records::read(&[name.into()], register)?.into_values());
+        let gauges = Vec::from_iter(records::read(&[name.into()], register)?.0.into_values());
         let [stages] = &gauges[..] else { bail!("{name} must hold the levels of one gauge") };
-        Ok((stages.map(raise), false))
+        Ok((raise(stages)?, false))
+    }
+
+    fn changes_the_datum(&self, register: &Register) -> bool {
+        let in_force = &register.newest().annex.datum;
+        self.datum.is_some() && !Datum::are_same(self.datum.as_ref(), in_force.as_ref())
+    }
+
+    /// How much higher the reference's levels are than those of the tables in force. What most gauges
+    /// share is a new zero. What only a few have is their own mounting.
+    fn shift_of_the_zero_mm(
+        &self,
+        register: &Register,
+        records: &Records,
+        reference: &Series,
+    ) -> i32 {
+        let shifts_mm = Vec::from_iter(records.iter().filter_map(|(station, stages)| {
+            let table = table_of(register, station)?;
+            let shift_mm = |&(time_ms, mm): &(i64, i32)| {
+                Some(reference.at(time_ms)? - f64::from(table.level_mm(mm)))
+            };
+            median(stages.samples().iter().filter_map(shift_mm).collect())
+        }));
+        let is_shared = shifts_mm.len() > register.newest().quorum().max_faulty();
+        let is_new_zero = self.zero_mm.is_some() && (is_shared || self.changes_the_datum(register));
+        median(shifts_mm).filter(|_| is_new_zero).map_or(0, |mm| mm.round() as i32)
     }
 
     fn write(&self, register: &Register, tables: &[(&String, &Fit)]) -> Result<()> {
@@ -149,6 +198,16 @@ impl Args {
 
 fn table_of<'a>(register: &'a Register, station: &str) -> Option<&'a Table> {
     register.rosters().table(&register.member(station)?.key, Epoch::MAX)
+}
+
+fn raised(table: &Table, by_mm: i32) -> Option<Table> {
+    let points = table.points().iter().map(|it| (it.0, it.1.saturating_add(by_mm)));
+    Vec::from_iter(points).try_into().ok()
+}
+
+fn median(mut values: Vec<f64>) -> Option<f64> {
+    values.sort_unstable_by(f64::total_cmp);
+    values.get(values.len() / 2).copied()
 }
 
 /// The median of the calibrated stations, at the times when enough of them bear it out.

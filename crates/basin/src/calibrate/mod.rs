@@ -1,5 +1,6 @@
 //! `basin calibrate`: fits the stations' tables, and shows those that were ordered (O11).
 
+mod confirm;
 mod curve;
 mod fit;
 mod records;
@@ -9,14 +10,13 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use basin_protocol::roster::{Calibration, Change};
 use basin_reading::ReachId;
 
 use crate::authority::calibrations;
 use crate::authority::courier::Courier;
 use crate::authority::register::Register;
 use crate::show;
-use crate::system::say;
+use crate::system::{note, say};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -40,30 +40,34 @@ pub struct Reach {
 
 impl Reach {
     /// With the newest rosters, since reports can be read only through the tables that made them.
-    async fn register(&self) -> Result<Register> {
+    /// The second part says why there may be newer ones.
+    async fn register(&self) -> Result<(Register, Result<()>)> {
         let known = Register::open_all(&self.dir)?.into_iter().find(|it| it.reach() == self.reach);
         let known = known.with_context(|| format!("this basin has no reach {}", self.reach))?;
-        Ok(Courier::new(known, &self.server, Duration::ZERO).await?.register)
+        let mut courier = Courier::new(known, &self.server, Duration::ZERO).await?;
+        let confirmed = confirm::rosters(&mut courier, &self.dir).await;
+        Ok((courier.register, confirmed))
     }
 }
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Fit(args) => fit::run(args).await,
-        Command::Show(reach) => show_changes(&reach.register().await?),
+        Command::Show(reach) => {
+            let (register, confirmed) = reach.register().await?;
+            if let Err(doubt) = confirmed {
+                note(format_args!("warning: {doubt:#}"));
+            }
+            show_changes(&register)
+        }
     }
 }
 
 fn show_changes(register: &Register) -> Result<()> {
     let (name, mut lines) = (|key: &_| register.name_of(key), Vec::new());
     for roster in register.rosters().since(1) {
-        let change = match roster.amendment.as_ref().map(|it| it.change.clone()) {
-            Some(Change::Recalibrate(it)) => *it,
-            Some(Change::Calibrate { station, table }) => {
-                Calibration { tables: [(station, table)].into(), ..Calibration::default() }
-            }
-            _ => continue,
-        };
+        let change = roster.amendment.as_ref().and_then(|it| it.change.calibration());
+        let Some(change) = change else { continue };
         let (generation, epoch) = (roster.generation, roster.from_epoch);
         let time = show::time(roster.schedule.tick_ms(epoch));
         let what = calibrations::summary(&change, name);

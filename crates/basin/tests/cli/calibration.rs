@@ -181,8 +181,19 @@ fn o11_a_reach_that_is_too_steep_to_sign_is_calibrated_and_then_gets_a_new_stati
     rig.ok("calibrate fit b --reach r01 --only r01-s02 -o again reports.csv");
     let new = table(&rig, "again", 1);
     assert!((new.level_mm(slipped_mm) - stage_mm(0)).abs() <= 5);
-    let shift_mm = |mm| new.level_mm(mm) - old.level_mm(mm);
-    assert!((shift_mm(slipped_mm + 6000) - shift_mm(slipped_mm)).abs() <= 10);
+    let slip_mm = slipped_mm - old.stage_mm(stage_mm(0)).unwrap();
+    for mm in (slipped_mm..=slipped_mm + 6000).step_by(100) {
+        assert!((new.level_mm(mm) - old.level_mm(mm - slip_mm)).abs() <= 10, "{mm}");
+    }
+
+    // A fit takes no zero for granted once there is a datum, and a new zero bends no table.
+    let (logs, fit) = (write_logs(&rig, 6, raised), "calibrate fit b --reach r01 -o moved");
+    rig.refuses(&format!("{fit} --reference r01-s06 {logs}"), &["--zero-mm"]);
+    rig.refuses(&format!("{fit} --reference r01-s01 --datum NGVD29 {logs}"), &["--zero-mm"]);
+    rig.refuses(&format!("{fit} --datum NGVD29 {logs}"), &["--zero-mm"]);
+    rig.ok(&format!("{fit} --reference r01-s01 --zero-mm 3000 reports.csv"));
+    let [old, new] = ["tables", "moved"].map(|dir| table(&rig, dir, 2));
+    assert!(old.points().iter().all(|it| (new.level_mm(it.0) - it.1 - 3000).abs() <= 30));
 
     // The newcomer is fitted to the calibrated stations, and no reading can do without it.
     rig.ok(&format!(
@@ -202,6 +213,34 @@ fn o11_a_reach_that_is_too_steep_to_sign_is_calibrated_and_then_gets_a_new_stati
     let none = String::from_iter((2..5).map(|it| format!("calibrate,r01-s0{it},none\n")));
     rig.write("none.csv", &format!("action,name,value\n{none}"));
     rig.refuses("plan b none.csv -o it.plan", &["will report nothing", "fewer than 3"]);
+}
+
+#[test]
+fn o11_a_fit_refuses_times_and_rosters_that_it_cannot_rely_on() {
+    let rig = Rig::init("--reaches 1 --stations 3");
+    let rows =
+        (0..300_u64).flat_map(|step| (1..=3).map(move |it| (359_800_000 + 12 * step, step, it)));
+    let rows = rows.map(|(epoch, step, it)| {
+        format!("{epoch},{:.5E},r01-s0{it},{}\n", epoch * 5000, 1000 + 10 * step)
+    });
+    rig.write(
+        "reports.csv",
+        &format!("epoch,time_ms,station,level_mm\n{}", String::from_iter(rows)),
+    );
+    let fit = format!("{FIT} --reference r01-s01");
+    rig.write(
+        "r01-s01.csv",
+        "time,level_mm\n2027-01-08T12:00:00Z,1000\n2027-01-08T12:00:00Z,1010\n",
+    );
+    rig.refuses(&format!("{fit} r01-s01.csv"), &["both 1000 and 1010 mm"]);
+    rig.write("r01-s01.csv", "time_ms,level_mm\n1799000000,1000\n");
+    rig.refuses(&format!("{fit} r01-s01.csv"), &["in seconds"]);
+    rig.write("desk/r01.toml", &rig.read("b/charters/r01.toml"));
+    rig.refuses(&format!("{} reports.csv", fit.replace(" b ", " desk ")), &["do not confirm"]);
+
+    let shown = rig.ok(&format!("{fit} reports.csv"));
+    let samples = shown.lines().skip(1).take(3).map(|it| it.split_whitespace().nth(1));
+    assert_eq!(Vec::from_iter(samples), [Some("300"); 3], "{shown}");
 }
 
 #[test]

@@ -23,6 +23,8 @@ pub struct Gathering {
     reports: Reports,
     /// Stations' own reports that are not checked yet, and when each came. `None` once the batching is over.
     batch: Option<BTreeMap<Seat, (Now, Report)>>,
+    /// Stations' own reports on another scale, unchecked. They may know of a calibration before this witness.
+    off_scale: BTreeMap<NodeKey, (Now, Report)>,
     /// The stations whose reports in a batch were forged, until they are blamed.
     forgers: Vec<NodeKey>,
     /// A5: the stations that have themselves sent their reports.
@@ -41,6 +43,7 @@ impl Gathering {
             instance,
             reports: Reports::default(),
             batch: Some(BTreeMap::new()),
+            off_scale: BTreeMap::new(),
             forgers: Vec::new(),
             direct: BTreeSet::new(),
             unpassed: Vec::new(),
@@ -55,12 +58,22 @@ impl Gathering {
     #[must_use]
     pub fn under(mut self, instance: Instance) -> Self {
         self.end_batching();
+        if instance.roster.annex.scale != self.instance.roster.annex.scale {
+            (self.reports, self.direct) = Default::default();
+        }
+        let off_scale = std::mem::take(&mut self.off_scale);
         let seat = |old| instance.roster.station_seat(&self.instance.roster.station_key(old)?);
         let all = self.reports.all_of(self.reports.authors()).into_iter();
         let unpassed = Vec::from_iter(all.filter_map(|(old, it)| Some((seat(old)?, it))));
         let (mut reports, held) = (Reports::default(), self.held.reseated(seat));
         reports.extend(&unpassed);
-        Self { instance, reports, unpassed, held, ..self }
+        let mut gathering = Self { instance, reports, unpassed, held, ..self };
+        for (from, (came, report)) in off_scale {
+            if gathering.on_report(came, from, report).is_err() {
+                gathering.forgers.push(from);
+            }
+        }
+        gathering
     }
 
     pub fn instance(&self) -> &Instance {
@@ -74,6 +87,10 @@ impl Gathering {
     /// A report from its author. Here and below, a sender that is not in the roster is ignored.
     pub fn on_report(&mut self, now: Now, from: NodeKey, report: Report) -> Result<(), Offence> {
         let Some(seat) = self.instance.roster.station_seat(&from) else { return Ok(()) };
+        if report.scale != self.instance.roster.annex.scale {
+            self.off_scale.insert(from, (now, report));
+            return Ok(());
+        }
         let is_first = !self.direct.contains(&from);
         if let Some(batch) = self.batch.as_mut().filter(|_| is_first) {
             let is_early = now.unix_ms < self.instance.timely_ms();

@@ -80,7 +80,8 @@ impl Grounds {
         require(self.steps_mm.len() == self.authors.len(), Offence::Malformed)?;
         let claim = |(seat, level_mm)| {
             let key = roster.station_key(seat).ok_or(Offence::Signers)?.0;
-            Ok(Claim { key, message: Measured { epoch, level_mm }.bytes(roster.charter_scope) })
+            let measured = Measured { epoch, level_mm, scale: roster.annex.scale };
+            Ok(Claim { key, message: measured.bytes(roster.charter_scope) })
         };
         self.levels_mm().map(claim).collect()
     }

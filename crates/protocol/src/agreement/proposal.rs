@@ -37,10 +37,12 @@ impl Proposal {
         )
     }
 
-    /// Its epoch under its own roster, if the node knows that and R3 allows it.
+    /// Its epoch under its own roster, if the node knows that and R3 allows it. A level must be
+    /// on the scale of the epoch's roster, even if it was proposed under the roster before.
     pub fn instance(&self, rosters: &Rosters) -> Option<Instance> {
         let roster = rosters.vouching_for(&(self.epoch..=self.epoch), self.generation)?;
-        Some(Instance { epoch: self.epoch, roster: Arc::clone(roster) })
+        let is_on_scale = roster.annex.scale == rosters.at(self.epoch).annex.scale;
+        is_on_scale.then(|| Instance { epoch: self.epoch, roster: Arc::clone(roster) })
     }
 
     /// Checks the prevotes. `None` if it has no [`instance`](Self::instance).

@@ -5,11 +5,13 @@
 //! made the very same one from the evidence that the record carries.
 
 mod leavers;
+mod notice;
 mod readiness;
 mod review;
 #[cfg(test)]
 mod tests;
 
+pub use self::notice::scale_in_doubt_from;
 pub use self::readiness::{Announcer, Readiness};
 pub use self::review::Review;
 use crate::keys::Situation;

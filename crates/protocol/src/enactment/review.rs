@@ -76,7 +76,7 @@ impl Review<'_> {
 
     /// The first tick that is a period and three rounds away, whichever is more. That leaves everybody
     /// time to learn of the roster, though faulty leaders waste two rounds (O4).
-    fn date(&self) -> Epoch {
+    pub(super) fn date(&self) -> Epoch {
         let roster = self.rosters.newest();
         let notice_ms = roster.schedule.period_ms.max(3 * round_ms(roster));
         let first = roster.schedule.epoch_at(self.time_ms.saturating_add(notice_ms - 1)) + 1;
@@ -84,7 +84,7 @@ impl Review<'_> {
         first.max(roster.from_epoch.saturating_add(1))
     }
 
-    fn next_roster(&self, step: &Step) -> Result<Roster, BadRoster> {
+    pub(super) fn next_roster(&self, step: &Step) -> Result<Roster, BadRoster> {
         step.apply(self.rosters.newest(), self.date(), |it| self.rosters.last_listing(it).is_some())
     }
 
@@ -92,7 +92,7 @@ impl Review<'_> {
         self.state.orders.list.is_some_and(|it| it.is_live(self.rosters.newest(), self.time_ms))
     }
 
-    fn states(&self) -> Vec<StepState> {
+    pub(super) fn states(&self) -> Vec<StepState> {
         let steps = self.log.list().map_or(&[][..], |it| &it.statement.steps);
         let mut states = Vec::new();
         for (step, index) in steps.iter().zip(0..) {
@@ -163,6 +163,7 @@ impl Review<'_> {
             Change::WireVersion(version) => self.judge_version(step, *version)?,
             _ => {}
         }
+        wait_unless(self.has_given_notice_of(next), || Wait::Date(next.from_epoch))?;
         let has_come = roster.from_epoch <= roster.schedule.epoch_at(self.time_ms);
         wait_unless(has_come, || Wait::Date(roster.from_epoch))
     }

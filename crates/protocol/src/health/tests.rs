@@ -54,8 +54,9 @@ impl Scene {
 
     fn report(&self, signer: u8, epoch: Epoch) -> (Epoch, Report) {
         let scope = self.reach.known.rosters.charter().scope;
-        let signature = Measured { epoch, level_mm: 7 }.sign(scope, &station(signer));
-        (epoch, Report { level_mm: 7, signature })
+        let scale = Default::default();
+        let signature = Measured { epoch, level_mm: 7, scale }.sign(scope, &station(signer));
+        (epoch, Report { level_mm: 7, scale, signature })
     }
 
     fn play(&mut self, act: Act) -> StationHealth {

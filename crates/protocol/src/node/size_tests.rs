@@ -42,6 +42,7 @@ fn backed<V>(slot: u64, value: V) -> Backed<V> {
 
 fn reports() -> Vec<(Seat, Report)> {
     let report = |seat| Report {
+        scale: basin_reading::Scale { from_epoch: u64::MAX },
         level_mm: [-1 << 30, 1 << 30][usize::from(seat) % 2],
         signature: signature(),
     };

@@ -81,6 +81,9 @@ impl Step {
         if matches!(self.change, Change::Recover(_)) {
             return Err(BadRecovery::Form.into());
         }
+        if matches!(self.change, Change::Calibrate { .. } | Change::OldRecalibrate(_)) {
+            return Err(BadRoster::OldCalibration);
+        }
         let next = self.change.apply(previous, from_epoch)?;
         if let Some((newcomer, _)) = self.change.newcomer() {
             if was_listed(&newcomer.key) {
@@ -125,7 +128,10 @@ fn depends_on(later: &Change, earlier: &Change) -> bool {
     let (ours, theirs) = (concerned(later), concerned(earlier));
     let is_the_same_setting =
         ours.is_empty() && std::mem::discriminant(later) == std::mem::discriminant(earlier);
+    // A table is for one datum, so it must come on the side of a change of datum on which it is listed.
+    let calibrations = later.calibration().zip(earlier.calibration());
     matches!(later, Change::Authority(_))
+        || calibrations.is_some_and(|(one, other)| one.datum.is_some() || other.datum.is_some())
         || (changes_the_set(later) && changes_the_set(earlier))
         || ours.iter().any(|member| theirs.contains(member))
         || is_the_same_setting

@@ -88,6 +88,8 @@ pub enum Change {
     },
     /// It is no step of a list: the authority signs it, and its witnesses countersign (O12).
     Recover(Box<Recovery>),
+    /// As data formats 7 and 8 stored it. It keeps the tables of an earlier datum, and begins no scale.
+    OldRecalibrate(Box<Calibration>),
     Recalibrate(Box<Calibration>),
 }
 
@@ -160,6 +162,8 @@ pub enum BadRoster {
     Table,
     #[error("its tables take {0} bytes, of {most} at most: give them fewer points", most = Calibration::MAX_BYTES)]
     CalibrationBytes(usize),
+    #[error("an earlier release planned this calibration: plan it again")]
+    OldCalibration,
 }
 
 /// What every roster must satisfy, the charter included.
@@ -265,9 +269,8 @@ impl Change {
             Self::ToleranceMm(tolerance_mm) => next.settings.tolerance_mm = *tolerance_mm,
             Self::Authority(key) => next.settings.authority = *key,
             Self::WireVersion(version) => next.annex.wire_version = Some(*version),
-            Self::Calibrate { station, table } => {
-                let tables = [(*station, table.clone())].into();
-                Calibration { tables, ..Calibration::default() }.apply(&mut next)?;
+            Self::Calibrate { .. } | Self::OldRecalibrate(_) => {
+                self.calibration().iter().try_for_each(|it| it.write_into(&mut next))?;
             }
             Self::Recalibrate(calibration) => calibration.apply(&mut next)?,
         }

@@ -3,15 +3,16 @@
 //! Were each table a step, a reach would report on two scales for minutes, and its level would
 //! wander from the one to the other.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use basin_reading::{Datum, Epoch, NodeKey, Position, Roster};
+use basin_reading::{Datum, Epoch, NodeKey, Position, Roster, Scale};
 use serde::{Deserialize, Serialize};
 
 use super::{BadRoster, Change, Rosters, Table};
 use crate::statement::encode;
 
-/// Whatever it does not name stays as it is.
+/// Whatever it does not name stays as it is, except that a new datum ends all earlier tables.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Calibration {
     pub datum: Option<Datum>,
@@ -61,7 +62,28 @@ impl Calibration {
         self.positions.extend(later.positions);
     }
 
+    /// `roster` is a copy of the one before, with its new date.
+    ///
+    /// A newcomer's first table begins no new scale, since that station has reported nothing on the old one.
     pub(super) fn apply(&self, roster: &mut Roster) -> Result<(), BadRoster> {
+        let before = roster.annex.clone();
+        let is_new_datum =
+            self.datum.is_some() && !Datum::are_same(self.datum.as_ref(), before.datum.as_ref());
+        if is_new_datum {
+            roster.annex.tables.clear();
+        }
+        self.write_into(roster)?;
+        let reports_otherwise = |station: &NodeKey| {
+            let after = &roster.annex;
+            !before.awaits_table(station) && before.tables.get(station) != after.tables.get(station)
+        };
+        if is_new_datum || self.tables.keys().any(reports_otherwise) {
+            roster.annex.scale = Scale { from_epoch: roster.from_epoch };
+        }
+        Ok(())
+    }
+
+    pub(super) fn write_into(&self, roster: &mut Roster) -> Result<(), BadRoster> {
         let bytes = encode(self).len();
         if bytes > Self::MAX_BYTES {
             return Err(BadRoster::CalibrationBytes(bytes));
@@ -91,6 +113,20 @@ impl From<Calibration> for Change {
     }
 }
 
+impl Change {
+    /// The calibration that it makes, in whichever data format it was ordered.
+    pub fn calibration(&self) -> Option<Cow<'_, Calibration>> {
+        match self {
+            Self::Recalibrate(it) | Self::OldRecalibrate(it) => Some(Cow::Borrowed(it)),
+            Self::Calibrate { station, table } => {
+                let tables = [(*station, table.clone())].into();
+                Some(Cow::Owned(Calibration { tables, ..Calibration::default() }))
+            }
+            _ => None,
+        }
+    }
+}
+
 impl Rosters {
     /// The calibration table for this station's report of this epoch.
     pub fn table(&self, station: &NodeKey, epoch: Epoch) -> Option<&Table> {
@@ -99,7 +135,7 @@ impl Rosters {
         let so_far = (0..=roster.generation).rev().filter_map(|it| self.get(it));
         let mut changes = so_far.filter_map(|it| Some(&it.amendment.as_ref()?.change));
         let last = changes.find_map(|change| match change {
-            Change::Recalibrate(calibration) => calibration.tables.get(station),
+            Change::Recalibrate(it) | Change::OldRecalibrate(it) => it.tables.get(station),
             Change::Calibrate { station: its, table } if its == station => Some(table),
             _ => None,
         });

@@ -201,3 +201,49 @@ fn o11_a_station_without_a_table_reports_its_stage_only_until_the_reach_has_a_da
     assert!(rosters.newest().message().ends_with("datum NAVD88\nreference 51.500000 -0.120000\n"));
     assert!(decode::<basin_reading::Datum>(&encode(&"two\nlines")).is_err());
 }
+
+fn calibration(datum: &str, stations: std::ops::Range<u8>, zero_mm: i32) -> Box<Calibration> {
+    let table = Table::try_from(vec![(0, zero_mm), (1, zero_mm + 1)]).ok();
+    Box::new(Calibration {
+        datum: datum.to_owned().try_into().ok(),
+        tables: stations.map(|it| (station(it).key(), table.clone())).collect(),
+        ..Calibration::default()
+    })
+}
+
+#[test]
+fn o11_a_new_datum_ends_every_table_that_it_does_not_set() {
+    let mut rosters = rosters(4, 4);
+    amend(&mut rosters, 10, Change::Recalibrate(calibration("GAUGE", 0..4, 0)));
+    amend(&mut rosters, 20, Change::Recalibrate(calibration("NAVD88", 0..3, 100)));
+    amend(&mut rosters, 30, Change::Recalibrate(calibration("navd 88", 3..4, 100)));
+    amend(&mut rosters, 40, Change::Recalibrate(calibration("", 3..4, 101)));
+    let reports = |epoch| [0, 3].map(|it| rosters.calibrated_mm(&station(it).key(), epoch, 7));
+    assert_eq!([20, 30].map(reports), [[Some(107), None], [Some(107); 2]]);
+    assert_eq!(
+        [9, 10, 20, 30, 40].map(|it| rosters.at(it).annex.scale.from_epoch),
+        [0, 10, 20, 20, 40]
+    );
+}
+
+#[test]
+fn o11_a_calibration_of_data_format_8_makes_the_roster_that_it_made_then() {
+    let mut rosters = rosters(4, 4);
+    amend(&mut rosters, 10, Change::OldRecalibrate(calibration("GAUGE", 0..4, 0)));
+    amend(&mut rosters, 20, Change::OldRecalibrate(calibration("NAVD88", 0..3, 100)));
+    let text = rosters.newest().message();
+    assert_eq!((text.matches("\ntable ").count(), text.contains("scale")), (4, false));
+}
+
+#[test]
+fn o11_no_proposal_of_the_roster_before_crosses_a_calibration() {
+    let mut rosters = rosters(4, 4);
+    amend(&mut rosters, 10, Change::Recalibrate(calibration("NAVD88", 0..4, 100)));
+    amend(&mut rosters, 20, swap(0, 9));
+    let counts = |(epoch, generation)| {
+        let prevotes = Default::default();
+        let proposal = crate::agreement::Proposal { epoch, generation, level_mm: 7, prevotes };
+        proposal.instance(&rosters).is_some()
+    };
+    assert_eq!([(9, 0), (10, 0), (10, 1), (20, 1)].map(counts), [true, false, true, true]);
+}

@@ -5,7 +5,7 @@
 use basin_reading::{Epoch, NodeKey};
 
 use super::{Station, takes_part};
-use crate::agreement::{Begun, Instance, Measured, Report, Ticked};
+use crate::agreement::{Begun, Instance, Report, Ticked};
 use crate::machine::Action;
 use crate::offence::Offence;
 use crate::statement::Statement;
@@ -68,8 +68,7 @@ impl Station {
         let roster = view.known.rosters.at(epoch);
         let level_mm = view.known.rosters.calibrated_mm(&view.known.me, epoch, level_mm);
         let Some(level_mm) = level_mm else { return Vec::new() };
-        let signature = Measured { epoch, level_mm }.sign(roster.charter_scope, &self.identity);
-        let report = Report { level_mm, signature };
+        let report = Report::new(roster, epoch, level_mm, &self.identity);
         let save = self.reporter.save_epoch(epoch, view.now).map(Effect::Act);
         let (instance, is_calm) =
             (Instance::new(epoch, &view.known.rosters), self.calm.precedes(epoch));
@@ -112,10 +111,10 @@ impl Station {
         &mut self,
         view: View,
         from: NodeKey,
-        (epoch, Report { level_mm, signature }): (Epoch, Report),
+        (epoch, report): (Epoch, Report),
     ) -> Result<(), Offence> {
         let scope = view.known.rosters.charter().scope;
-        Measured { epoch, level_mm }.check(scope, &view.known.me, &signature)?;
+        report.measured(epoch).check(scope, &view.known.me, &report.signature)?;
         self.reporter.on_own_report(from, epoch);
         Ok(())
     }

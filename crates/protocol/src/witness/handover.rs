@@ -18,7 +18,7 @@ impl Handover {
     pub fn news(&mut self, instance: &Instance, reports: &Reports) -> Option<Action> {
         let authors = reports.authors().without(self.0);
         self.0 = self.0.with(authors);
-        let with_key = |(seat, Report { level_mm, signature })| {
+        let with_key = |(seat, Report { level_mm, signature, .. })| {
             Some(SignedReport { station: instance.roster.station_key(seat)?, level_mm, signature })
         };
         let news = Vec::from_iter(reports.first_of(authors).into_iter().filter_map(with_key));

@@ -11,6 +11,7 @@ use super::lines::Epochs;
 use super::{Witness, conflicts};
 use crate::agreement::{Choosing, Context, Gathering, Grounded, Instance, Leftovers, Step};
 use crate::consensus::{Line, Span};
+use crate::enactment::scale_in_doubt_from;
 use crate::offence::Offence;
 use crate::seats::{Seat, Seats};
 use crate::verdict::Verdict;
@@ -178,6 +179,10 @@ impl Witness {
     fn take_choice(&mut self, view: View, epoch: Epoch) -> Option<Grounded> {
         let open = self.open.get_mut(&epoch).filter(|it| !it.has_prevoted)?;
         let choice = open.choosing.gathering.hears_a_quorum().then(|| open.choosing.choice())??;
+        // O11: the next record may put this epoch on another scale than its reports are on.
+        if scale_in_doubt_from(&view.known.rosters, &view.known.log).is_some_and(|it| it <= epoch) {
+            return None;
+        }
         let round_begins_ms = Epochs(view).first_round(epoch)?.start;
         open.prevote_at_ms = Some(round_begins_ms).filter(|it| *it > view.now.unix_ms);
         open.has_prevoted =

@@ -46,8 +46,9 @@ impl World {
     }
 
     pub fn report(&self, station: usize, epoch: Epoch, level_mm: i32) -> Report {
-        let signature = self.signed(station, Measured { epoch, level_mm }).signature;
-        Report { level_mm, signature }
+        let scale = Default::default();
+        let signature = self.signed(station, Measured { epoch, level_mm, scale }).signature;
+        Report { level_mm, scale, signature }
     }
 
     /// The first witness lies. With the lying stations it leads these witnesses to choose the median of

@@ -17,7 +17,13 @@ pub fn reports(
     stations: RangeInclusive<u8>,
     level_mm: i32,
 ) -> Vec<SignedReport> {
-    let text = Report { charter: rig.rosters.charter().scope.0, epoch, level_mm }.message();
+    let text = Report {
+        charter: rig.rosters.charter().scope.0,
+        epoch,
+        level_mm,
+        scale: Default::default(),
+    }
+    .message();
     let signed = stations.map(identity).map(|it| (it.key(), it.sign(text.as_bytes())));
     signed.map(|(station, signature)| SignedReport { station, level_mm, signature }).collect()
 }

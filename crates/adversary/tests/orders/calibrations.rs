@@ -1,0 +1,120 @@
+//! Every reading is on the scale of its epoch's roster, whoever learns of a calibration when (O11).
+
+use std::ops::Range;
+
+use basin_adversary::liar::Strategy;
+use basin_adversary::sim::{Fate, Plan};
+use basin_protocol::roster::{Calibration, Table};
+use basin_reading::Epoch;
+
+use super::*;
+
+const STAGE_MM: i32 = 3000;
+const ZERO_MM: i32 = 100_000;
+const STATIONS: Range<NodeId> = 0..7;
+
+/// A still river, and the step that raises its levels by 100 m.
+fn still_river() -> (World, Step) {
+    let mut world = World::signing(Plan::of(STATIONS.len(), 4));
+    STATIONS.for_each(|id| world.set_gauge(id, |_| Some(STAGE_MM)));
+    world.run_epochs(4);
+    let table = Table::try_from(vec![(0, ZERO_MM), (1, ZERO_MM + 1)]).ok();
+    let tables = STATIONS.map(|id| (world.node(id).member.key, table.clone())).collect();
+    let datum = "NAVD88".to_owned().try_into().ok();
+    (world, Change::from(Calibration { datum, tables, ..Calibration::default() }).into())
+}
+
+/// Lets the calibration take hold, and returns how many epochs have no reading.
+#[track_caller]
+fn check_scales(world: &mut World, first: Epoch) -> usize {
+    see_through(world, MINUTE_MS);
+    let (end, date) = (world.run_epochs(4).end, world.roster().from_epoch);
+    let true_mm = |epoch| STAGE_MM + if epoch < date { 0 } else { ZERO_MM };
+    for epoch in first..end {
+        let levels_mm = Vec::from_iter(world.readings(epoch).into_keys());
+        assert!(
+            levels_mm.iter().all(|it| *it == true_mm(epoch)),
+            "{levels_mm:?} at {epoch}, of {date}"
+        );
+    }
+    assert_eq!(world.level_mm(end - 1), Some(STAGE_MM + ZERO_MM));
+    (first..end).filter(|it| world.level_mm(*it).is_none()).count()
+}
+
+fn is_of_an_epoch(message: &Message) -> bool {
+    match message {
+        Message::ToWitness(ToWitness::Records(_)) => false,
+        Message::ToWitness(_) | Message::ToStation(_) | Message::History(_) => true,
+        _ => false,
+    }
+}
+
+#[test]
+fn o11_stations_that_have_missed_a_calibration_do_not_count() {
+    for away in [3, 4] {
+        let (mut world, step) = still_river();
+        let first = world.epoch();
+        world.lose(move |letter, message| letter.to < away && !is_of_an_epoch(&message));
+        send(&mut world, vec![step]);
+        world.run_epochs(4);
+        world.heal_network();
+        check_scales(&mut world, first);
+    }
+}
+
+#[test]
+fn o11_a_calibration_that_is_settled_after_its_date_has_no_reading_on_the_old_scale() {
+    for restarts in [false, true] {
+        let (mut world, step) = still_river();
+        let first = world.epoch();
+        lose_the_precommits_of_enactments(&mut world);
+        send(&mut world, vec![step]);
+        world.run_epochs(1);
+        if restarts {
+            world.ids(Role::Witness).into_iter().for_each(|id| world.restart(id));
+        }
+        world.run_epochs(6);
+        world.heal_network();
+        assert!(check_scales(&mut world, first) > 0, "the record was not late");
+    }
+}
+
+#[test]
+fn o11_a_calibration_costs_no_epoch_among_liars_on_timely_links() {
+    for strategy in
+        [Strategy::Silent, Strategy::Equivocate, Strategy::BadLeader, Strategy::Selective]
+    {
+        for delay_ms in (0..5000).step_by(1200) {
+            let (mut world, step) = still_river();
+            world.form_gang(&[0, 1, 2, STATIONS.end], strategy);
+            let first = world.run_epochs(1).end;
+            world.run_for_ms(delay_ms);
+            send(&mut world, vec![step]);
+            assert_eq!(check_scales(&mut world, first), 0, "{strategy:?} after {delay_ms} ms");
+        }
+    }
+}
+
+/// One witness is dead, so the reading needs the one that is late.
+#[test]
+fn o11_a_witness_that_learns_of_a_calibration_after_the_tick_has_kept_the_reports() {
+    let (mut world, step) = still_river();
+    let (first, late) = (world.epoch(), STATIONS.end);
+    world.crash(late + 1);
+    let order = Order::Amend(world.sign_roster(step.change, first + 4));
+    let learns_ms = world.charter.schedule.tick_ms(first + 4) + 100;
+    world.intercept(move |letter| match Message::decode(&letter.bytes) {
+        Ok(Message::ToWitness(ToWitness::Choosing { epoch, .. })) if epoch < first + 4 => {
+            Fate::Pass
+        }
+        Ok(Message::Rosters(_) | Message::ToWitness(ToWitness::Choosing { .. }))
+            if letter.to == late =>
+        {
+            Fate::DelayMs(learns_ms.saturating_sub(letter.sent_ms.min(learns_ms - 100)))
+        }
+        _ => Fate::Pass,
+    });
+    world.order(late + 2, basin_protocol::statement::encode(&order));
+    world.run_epochs(6);
+    assert_eq!(world.level_mm(first + 4), Some(STAGE_MM + ZERO_MM));
+}
