@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use basin_cluster::Role;
 use basin_reading::{Epoch, GroupKey};
-use basin_relay::client::Client;
+use basin_relay::client::{Client, Events};
 use basin_relay::export::{has_ended_unsigned, verdicts};
 use basin_relay::wire::{OutcomeJson, Verdict};
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -69,6 +69,18 @@ pub fn follow(reaches: Vec<Reach>) -> mpsc::Receiver<Arrival> {
         tokio::spawn(follower.run());
     }
     receiver
+}
+
+/// Events of other kinds gain the server no time.
+async fn next_outcome(events: &mut Events, patience: Duration) -> Result<OutcomeJson> {
+    let began = Instant::now();
+    loop {
+        let left = patience.checked_sub(began.elapsed()).context("it sends no outcome")?;
+        let event = events.next(left).await?;
+        if event.kind.is_empty() {
+            return Ok(event.json()?);
+        }
+    }
 }
 
 struct Follower {
@@ -124,11 +136,8 @@ impl Follower {
         let period = Duration::from_millis(self.reach.schedule.period_ms);
         let opened = Instant::now();
         loop {
-            let event = events.next(period.saturating_mul(periods) + REQUEST_TIMEOUT).await?;
-            if !event.kind.is_empty() {
-                continue;
-            }
-            let outcome: OutcomeJson = event.json()?;
+            let patience = period.saturating_mul(periods).saturating_add(REQUEST_TIMEOUT);
+            let outcome = next_outcome(&mut events, patience).await?;
             self.check(&outcome, key).await?;
             // A stream that resumes needs a moment to catch up.
             if self.last.is_none() || opened.elapsed() > period {

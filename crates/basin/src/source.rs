@@ -111,6 +111,7 @@ impl SourceArgs {
             .await
             .with_context(|| format!("cannot ask {address} for its reaches"))?;
         ensure!(!listed.is_empty(), "{address} knows no reach that has a key yet");
+        ensure!(listed.iter().all(|it| it.period_ms > 0), "{address} gives a reach a period of 0");
         if self.keys.is_none() {
             note(format_args!("note: taking {address}'s word for the keys; --keys pins them"));
         }

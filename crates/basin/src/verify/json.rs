@@ -122,7 +122,33 @@ fn rows_of(columns: Map<String, Value>) -> Result<Vec<Value>> {
 }
 
 /// `None` for a dam's message that has no reading.
-fn claim(mut value: Value) -> Result<Option<Claim>> {
+fn claim(value: Value) -> Result<Option<Claim>> {
+    let (written, has_reports) = (signatures_in(&value), value["reports"].is_array());
+    let claim = claim_of_its_kind(value)?;
+    let readings = claim.iter().filter_map(Claim::reading).count();
+    let is_whole = match &claim {
+        Some(Claim::Reports(it)) => {
+            written == readings + it.reports.len() + it.voucher.iter().count()
+        }
+        Some(Claim::Page(_) | Claim::Voucher(_)) => written == 1 && !has_reports,
+        Some(Claim::Outcome(_)) | None => written == readings && !has_reports,
+    };
+    ensure!(is_whole, "it has signatures or reports where they cannot be checked");
+    Ok(claim)
+}
+
+fn signatures_in(value: &Value) -> usize {
+    match value {
+        Value::Array(items) => items.iter().map(signatures_in).sum(),
+        Value::Object(fields) => {
+            usize::from(fields.contains_key("signature"))
+                + fields.values().map(signatures_in).sum::<usize>()
+        }
+        _ => 0,
+    }
+}
+
+fn claim_of_its_kind(mut value: Value) -> Result<Option<Claim>> {
     // A report is the one thing that has a level and no status of its own.
     let reports = value.get_mut("reports").and_then(Value::as_array_mut).into_iter().flatten();
     for report in reports.filter_map(Value::as_object_mut) {

@@ -1,5 +1,6 @@
 //! `basin verify`: checks saved readings, pages and reports, with no network.
 
+mod chunks;
 mod json;
 mod rows;
 
@@ -218,6 +219,8 @@ fn check_reports(json: &ReportsJson, voucher: Option<&Voucher>) -> Result<String
     let OutcomeJson { reach, epoch, bound_mm: claimed_mm, .. } = json.outcome;
     let voucher = voucher.filter(|it| it.reach == reach && it.from_epoch <= epoch);
     let voucher = voucher.context("UNPROVED: no genuine voucher of this epoch comes before it")?;
+    let tick_ms = voucher.schedule.tick_ms(epoch);
+    ensure!(json.outcome.time_ms == tick_ms, "FALSE: this epoch's time is {}", show::time(tick_ms));
     let mut levels = BTreeMap::new();
     for claim in &json.reports {
         let name = &claim.station;

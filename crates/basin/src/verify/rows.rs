@@ -13,10 +13,13 @@ use basin_relay::wire::text::Text;
 use basin_relay::wire::{OutcomeJson, ReportJson, ReportsJson, Verdict};
 
 use super::Claim;
+use super::chunks::read_rows;
 use crate::system::note;
 
 /// So much of a file is parsed in one job.
 const CHUNK_BYTES: usize = 1 << 19;
+const CHECKED_COLUMNS: &str = "reach epoch time_ms time status level_mm signature bound_mm station \
+    reading_mm reading_signature voucher";
 const NO_HEADER: &str =
     "it is not JSON, and no row from line 1 on is a header with `epoch` and `signature`";
 
@@ -45,6 +48,14 @@ fn is_header(columns: &[String]) -> bool {
     ["epoch", "signature"].iter().all(|name| columns.iter().any(|it| it == name))
 }
 
+/// Another reader may take an earlier line for the header, and show this one as data.
+fn looks_like_a_row(line: &str) -> bool {
+    let cells = || line.split([',', ';', '\t', '|']).map(|it| it.trim_matches(['"', '\'', ' ']));
+    cells().any(|it| it.len() >= 86 && !it.contains(' '))
+        || (cells().filter(|it| !it.is_empty()).count() > 2
+            && cells().any(|it| whole_number(it).is_some()))
+}
+
 /// Parses chunks on all cores, each under the file's header.
 fn each_row(input: &mut dyn BufRead, mut take: impl FnMut(Parsed) -> Result<()>) -> Result<()> {
     let mut take_chunk = |rows: Result<Vec<(usize, Result<Parsed>)>>| {
@@ -55,8 +66,7 @@ fn each_row(input: &mut dyn BufRead, mut take: impl FnMut(Parsed) -> Result<()>)
     let (mut header, mut lines_before, mut chunks) = (String::new(), 0, InOrder::default());
     loop {
         let mut bytes = header.clone().into_bytes();
-        while bytes.len() < header.len() + CHUNK_BYTES && input.read_until(b'\n', &mut bytes)? > 0 {
-        }
+        read_rows(input, &mut bytes, CHUNK_BYTES)?;
         if bytes.len() == header.len() {
             return chunks.try_for_each(take_chunk);
         }
@@ -64,7 +74,26 @@ fn each_row(input: &mut dyn BufRead, mut take: impl FnMut(Parsed) -> Result<()>)
         // First as a whole, which is far quicker for a file that has none.
         ensure!(!header.is_empty() || table::read(&text, is_header).is_ok(), NO_HEADER);
         let found = text.lines().find(|line| table::read(line, is_header).is_ok());
+        let mut title = text.lines().take_while(|it| Some(*it) != found);
+        if let Some(at) = title.position(looks_like_a_row) {
+            bail!(
+                "line {}: it looks like a row, but is above the header, so it cannot be checked",
+                at + 1
+            );
+        }
         header = format!("{}\n", found.context(NO_HEADER)?);
+        // The reader prefers one separator, and would take all above such a header for a title.
+        let is_another = |it: &str| {
+            it != header.trim_end_matches('\n')
+                && it.to_ascii_lowercase().contains("signature")
+                && table::read(it, is_header).is_ok()
+        };
+        if let Some(at) = text.lines().position(is_another) {
+            bail!(
+                "line {}: it is a second header, which differs from the first",
+                lines_before + at + 1
+            );
+        }
         let lines = text.lines().count() - 1;
         chunks.start(move || parse_chunk(&text, lines_before)).map_or(Ok(()), &mut take_chunk)?;
         lines_before += lines;
@@ -74,6 +103,11 @@ fn each_row(input: &mut dyn BufRead, mut take: impl FnMut(Parsed) -> Result<()>)
 /// Each row comes with its line in the file.
 fn parse_chunk(text: &str, lines_before: usize) -> Result<Vec<(usize, Result<Parsed>)>> {
     let (columns, rows) = table::read(text, is_header).map_err(|_| anyhow!(NO_HEADER))?;
+    // Another reader might take the second.
+    for name in CHECKED_COLUMNS.split(' ') {
+        let count = columns.iter().filter(|it| *it == name).count();
+        ensure!(count <= 1, "there are two columns `{name}`");
+    }
     let columns = Arc::<[String]>::from(columns);
     let parse = |cells| Row { columns: columns.clone(), cells }.parse();
     let numbered = |row: Result<table::Row, table::BadRow>| match row {
@@ -114,9 +148,6 @@ impl Row {
     }
 
     fn needed(&self, column: &str) -> Result<&str> {
-        // Another reader might take the second.
-        let count = self.columns.iter().filter(|it| *it == column).count();
-        ensure!(count <= 1, "there are two columns `{column}`");
         self.text(column).with_context(|| format!("it has no `{column}`"))
     }
 
@@ -138,7 +169,9 @@ impl Row {
 
     /// A spreadsheet saves `time_ms` rounded, as 1.79939E+12, and leaves `time` as it was.
     fn time_ms(&self) -> Result<u64> {
-        let time = self.text("time").and_then(|it| it.parse::<When>().ok());
+        let in_utc = |it: &str| it.parse::<When>().or_else(|_| format!("{it}Z").parse());
+        let time =
+            self.text("time").map(in_utc).transpose().map_err(|it| anyhow!("`time` {it}"))?;
         let (written_ms, text) = (self.number::<u64>("time_ms")?, self.needed("time_ms")?);
         let Some(shown_ms) = time.map(|it| *it.span_ms().start()) else {
             ensure!(
@@ -162,7 +195,11 @@ impl Row {
     }
 
     fn outcome(&self) -> Result<OutcomeJson> {
-        self.with_verdict(match keyword(self.needed("status")?).as_str() {
+        // The Python client's frames hold only readings, and have no such column.
+        let has_status = self.columns.iter().any(|it| it == "status");
+        let status = if has_status { self.needed("status")? } else { "signed" };
+        ensure!(self.text("reading_mm").is_none(), "it has `reading_mm`, but no `station`");
+        self.with_verdict(match keyword(status).as_str() {
             "signed" => Verdict::Signed {
                 level_mm: self.number("level_mm")?,
                 signature: self.signature("signature")?,
@@ -200,5 +237,41 @@ impl Row {
             signature: self.signature("signature")?,
         });
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HEADER: &str = "time,reach,epoch,time_ms,level_mm,signature";
+
+    fn row() -> String {
+        format!("1970-01-01T00:00:05Z,r01,1,5000,9999,{}==", "A".repeat(86))
+    }
+
+    fn claims_in(text: &str) -> Result<usize> {
+        let mut count = 0;
+        read(&mut text.as_bytes(), &mut |_| count += 1).map(|()| count)
+    }
+
+    #[test]
+    fn a_long_frame_with_a_title_and_notes_of_two_lines_is_read_whole() {
+        let rows = format!("\"#2 checked\nby hand\",{}\n", row()).repeat(20_000);
+        assert_eq!(claims_in(&format!("Levels, 2027\nnote,{HEADER}\n{rows}")).unwrap(), 20_000);
+    }
+
+    #[test]
+    fn nothing_that_a_spreadsheet_shows_as_a_reading_goes_unchecked() {
+        let file = format!("{HEADER}\n{}\n", row());
+        for (text, clue) in [
+            (file.replace("signature", "signature.") + &file, "line 2: it looks like a row"),
+            (file.replace(',', ";") + &file, "line"),
+            (file.replace("01T00:00:05Z", "02T00:00:05"), "`time` is not"),
+            (file.replace("signature", "signature,reading_mm,reading_mm"), "two columns"),
+        ] {
+            let error = format!("{:#}", claims_in(&text).unwrap_err());
+            assert!(error.contains(clue), "{error}");
+        }
     }
 }

@@ -7,7 +7,7 @@ use std::thread;
 
 use serde_json::{Value, json};
 
-use crate::rig::{Rig, SMALL, epoch_of};
+use crate::rig::{Rig, SMALL, epoch_of, eventually};
 
 fn signing() -> (Rig, Value) {
     let rig = Rig::init(SMALL);
@@ -39,6 +39,26 @@ fn verify_and_audit_refuse_what_another_reader_would_take_otherwise() {
             rig.refuses(&format!("{command} --key r01.pem"), &[clue]);
         }
     }
+    for hidden in [
+        json!({"reading": reading, "reports": [{"level_mm": 9000}]}),
+        json!({"reading": reading, "voucher": {"signature": "x"}}),
+    ] {
+        rig.write("lines", &hidden.to_string());
+        rig.refuses("verify lines --key r01.pem", &["cannot be checked"]);
+    }
+    let path = format!(
+        "/v1/reaches/r01/epochs/{}/reports",
+        epoch_of(&rig.reading_after("relay1", epoch_of(&reading)))
+    );
+    let mut moved: Value = serde_json::from_str(&rig.get("relay1", &path).unwrap()).unwrap();
+    moved = json!({"reach": "r01", "epoch": moved["epoch"], "time_ms": 1, "status": "missed", "reports": moved["reports"]});
+    let voucher = eventually("a voucher", || rig.get("relay1", "/v1/reaches/r01/voucher"));
+    rig.write("lines", &format!("{voucher}\n{moved}"));
+    let output = rig.basin("verify lines --key r01.pem").output().unwrap();
+    assert!(
+        String::from_utf8_lossy(&output.stdout).contains("FALSE: this epoch's time"),
+        "{output:?}"
+    );
 }
 
 #[test]
@@ -98,4 +118,21 @@ fn and_one_that_falls_ever_further_behind() {
     }
     let warned = String::from_utf8(watch.wait_with_output().unwrap().stderr).unwrap();
     assert!(warned.contains("leaving relay1"), "{warned}");
+}
+
+#[test]
+fn and_one_that_sends_only_events_of_other_kinds() {
+    let (rig, _) = signing();
+    rig.kill("relay1");
+    let liar = TcpListener::bind(rig.process("relay1").http).unwrap();
+    let feed = thread::spawn(move || {
+        let (mut client, _) = liar.accept().unwrap();
+        client.write_all(b"HTTP/1.1 200 OK\r\n\r\n").unwrap();
+        (0..600).any(|_| {
+            thread::sleep(std::time::Duration::from_millis(100));
+            client.write_all(b"event: report\ndata: {}\n\n").is_err()
+        })
+    });
+    assert!(rig.basin("watch b --count 1").output().unwrap().status.success());
+    assert!(feed.join().unwrap(), "it stayed for as long as the events came");
 }
