@@ -98,6 +98,16 @@ def test_only_a_genuine_page_ends_the_wait(connect: Connect, signed_for: int, ow
     assert first(1, connect(relay).stream(after=1)) == owed
 
 
+def test_a_stream_waits_for_a_relay_that_is_down_while_a_liar_denies(connect: Connect) -> None:
+    liar = saying(stream=[reading(3, 1)], epochs=[marked(2, "missed")])
+    assert first(2, connect(liar, saying(epochs=["", [reading(2, 1)]])).stream(after=1)) == [2, 3]
+
+
+def test_a_stream_from_zero_begins_at_the_first_epoch(connect: Connect) -> None:
+    relay = saying(stream=[reading(10**9 + 1, 1)], epochs=[[reading(10**9, 1)]])
+    assert first(2, connect(relay).stream(after=0)) == [10**9, 10**9 + 1]
+
+
 def test_a_replayed_reading_starts_no_stream_in_the_past(connect: Connect) -> None:
     relay = saying(latest=[reading(50, 1)], stream=[*marked(1, "missed"), reading(51, 1)])
     assert first(1, connect(relay, saying(stream=[reading(2, 6500)])).stream()) == [51]

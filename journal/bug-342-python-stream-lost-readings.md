@@ -6,8 +6,8 @@
 
 **Cause.** It took `unknown` for `missed`, filled gaps only after a streamed reading, and began at the first genuine reading of any source.
 
-**Fix.** The stream waits at an `unknown` epoch, unless a signed page lists it as undecided, and `history` raises `Incomplete`. Each connection, and each event without a reading, asks for `latest`. A new stream starts after `latest()`.
+**Fix.** The stream waits at an `unknown` epoch, unless a signed page lists it as undecided, and `history` raises `Incomplete`. Each connection, and each event without a reading, asks for `latest`. A new stream starts after `latest()`, and `after=0` skips to the first epoch.
 
 **Tests.** `interop/test_python_client.py`.
 
-**Cost.** The client cannot check a `missed`. If sources disagree between that and `unknown`, the stream waits 20 s and then believes `missed`. Waiting longer would let one cut-off relay stop it.
+**Cost.** The client cannot check a `missed`. If another source says `unknown`, or is down, the stream waits 20 s and then believes `missed`. Waiting longer would let one cut-off relay stop it.

@@ -24,6 +24,9 @@ class Sources:
         # A source is not asked again while it holds a thread that was given up.
         self._given_up: dict[Source, threading.Thread] = {}
 
+    def __len__(self) -> int:
+        return len(self._sources)
+
     def ask(
         self, ask: Callable[[Source, Deadline], T], is_enough: Callable[[], bool] = lambda: False
     ) -> list[T]:

@@ -20,7 +20,7 @@ PAGE_EPOCHS = 1000
 STREAM_TIMEOUT_S = 60.0
 OUTCOME_BYTES = 200
 RETRY_S = 1.0
-# `missed` is unsigned here. So a source that says `unknown` gets this long to prove it a lie.
+# `missed` is unsigned here. So a source that is down or behind gets this long to disprove it.
 DISPUTE_S = 20.0
 # Anybody can make up rows without a signature. Together they earn a source this much time at most.
 UNSIGNED_ROWS_S = 20.0
@@ -127,8 +127,8 @@ class Reach:
         while first < end:
             epochs = range(first, min(first + PAGE_EPOCHS, end))
             try:
-                held, first = self._settled(epochs, dispute)
-                yield from (held[it] for it in range(epochs.start, first) if it in held)
+                held, first = self._settled(epochs, end, dispute)
+                yield from (held[it] for it in epochs if it < first and it in held)
                 if first < epochs.stop:
                     raise Unavailable("its outcome is not known")
             except Unavailable as error:
@@ -137,21 +137,30 @@ class Reach:
                 warned_at = first
                 time.sleep(RETRY_S)
 
-    def _settled(self, epochs: range, dispute: Deadline) -> tuple[dict[int, Reading], int]:
+    def _settled(
+        self, epochs: range, end: int, dispute: Deadline
+    ) -> tuple[dict[int, Reading], int]:
         """The readings that the sources have, and the first epoch that is in doubt."""
         held: dict[int, Reading] = {}
 
+        # An answer begins at the reach's first epoch, which may be far on.
+        beginnings: list[int] = []
+
         def gather(source: Source, deadline: Deadline) -> set[int]:
-            leaf = f"epochs?from={epochs[0]}&to={epochs[-1]}"
+            leaf = f"epochs?from={epochs[0]}&to={end - 1}"
             outcomes = source.json(leaf, deadline, OUTCOME_BYTES * len(epochs))
             signed = [self.verify(it) for it in outcomes if it["status"] == "signed"]
             held.update({it.epoch: it for it in signed if it.epoch in epochs})
+            beginnings.append(int(outcomes[0]["epoch"]) if outcomes else end)
             return {it["epoch"] for it in outcomes if it["status"] == "unknown"}
 
         unknowns = self._sources.ask(gather, lambda: len(held) == len(epochs))
+        lacking = [it for it in epochs if it not in held]
+        if lacking and len(unknowns) < len(self._sources) and not dispute.has_passed():
+            return held, lacking[0]
         doubted = set.intersection(*unknowns) if dispute.has_passed() else set.union(*unknowns)
-        owed = self._first_owed(it for it in epochs if it in doubted and it not in held)
-        return held, epochs.stop if owed is None else owed
+        owed = self._first_owed(it for it in lacking if it in doubted)
+        return held, max(epochs.stop, min(beginnings)) if owed is None else owed
 
     def _first_owed(self, unknown: Iterable[int]) -> int | None:
         """The first of these epochs that no signed page lists as undecided for good."""
