@@ -12,7 +12,7 @@ use std::task::Context;
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CONNECTION, CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::{HeaderValue, Method, StatusCode, Version};
 use axum::response::{IntoResponse, Response};
@@ -43,12 +43,15 @@ use super::stream;
 use super::subscriber::Subscription;
 use super::threads::Threads;
 use crate::lock;
+use crate::wire::WITH_REPORTS;
 
 const BACKLOG: i32 = 4096;
 /// For a request's headers, and so also for an idle connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(20);
 /// A client that takes nothing for so long is dropped.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// A cache takes megabytes of a download at once, and then nothing until its client has read them.
+const CACHE_STALL_TIMEOUT: Duration = Duration::from_secs(600);
 /// No connection is dropped for a newcomer before it has had its place for so long.
 const CHANCE: Duration = Duration::from_millis(250);
 const BUFFER_BYTES: usize = 16 * 1024;
@@ -179,11 +182,9 @@ struct Connection {
 impl Connection {
     async fn serve(self: Arc<Self>, socket: TcpStream) {
         socket.set_nodelay(true).ok();
+        self.progress.set_stall_timeout(STALL_TIMEOUT);
         #[cfg(target_os = "linux")]
-        {
-            SockRef::from(&socket).set_tcp_user_timeout(Some(STALL_TIMEOUT)).ok();
-            SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES).ok();
-        }
+        SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES).ok();
         // Boxed, so that a stream does not keep the memory that answering took.
         if let Some((socket, subscription)) = Box::pin(self.answer_all(socket)).await {
             let (mut sending, memory) = (JoinSet::new(), self.offered.borrow().memory.clone());
@@ -212,9 +213,9 @@ impl Connection {
         request.extensions_mut().insert(self.progress.clone());
         let (has_body, is_chunked) =
             (request.method() != Method::HEAD, request.version() != Version::HTTP_10);
-        if request.method() == Method::POST {
-            request.extensions_mut().insert(self.ticket.origin);
-        }
+        request.extensions_mut().insert(self.ticket.origin);
+        let [is_a_caches, with_reports] =
+            ["via", WITH_REPORTS].map(|it| request.headers().contains_key(it));
         let is_event_source = stream::is_event_source(&request);
         let router = TowerToHyperService::new(self.offered.borrow().router.clone());
         let answer = router.call(request).unwrap_or_else(|never| match never {});
@@ -224,13 +225,15 @@ impl Connection {
         };
         let is_stream =
             response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "text/event-stream");
-        if is_stream && !lock(&self.places).begin_stream(self.ticket) {
+        if is_stream && !lock(&self.places).begin_stream(self.ticket, with_reports) {
             response = Refusal::unavailable("too many streams are open").into_response();
         } else if is_stream && has_body {
             let endless = Body::from_stream(pending::<io::Result<Bytes>>());
             let events = std::mem::replace(response.body_mut(), endless);
             response.headers_mut().remove(CONTENT_LENGTH);
             self.progress.end_with_stream(Subscription { events, is_chunked });
+        } else if is_a_caches && response.body().size_hint().exact().is_none() {
+            self.progress.set_stall_timeout(CACHE_STALL_TIMEOUT);
         }
         if is_event_source && response.status() == StatusCode::SERVICE_UNAVAILABLE {
             response = stream::retry_later();

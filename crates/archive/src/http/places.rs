@@ -114,11 +114,13 @@ pub struct Places {
     pub limits: Limits,
     asking: Pool<AbortHandle>,
     streaming: Pool<AbortHandle>,
+    /// The streams that carry reports, and so take more memory.
+    with_reports: BTreeSet<Ticket>,
 }
 
 impl Places {
     pub fn new(limits: Limits) -> Self {
-        Self { limits, asking: Pool::new(), streaming: Pool::new() }
+        Self { limits, asking: Pool::new(), streaming: Pool::new(), with_reports: BTreeSet::new() }
     }
 
     pub fn is_full(&self) -> bool {
@@ -136,6 +138,7 @@ impl Places {
     }
 
     pub fn release(&mut self, ticket: Ticket) -> Option<AbortHandle> {
+        self.with_reports.remove(&ticket);
         self.asking.remove(ticket).or_else(|| self.streaming.remove(ticket))
     }
 
@@ -147,8 +150,11 @@ impl Places {
 
     /// Whether the connection may become a stream. It displaces another only if that leaves the
     /// other's origin with at least as many as its own.
-    pub fn begin_stream(&mut self, ticket: Ticket) -> bool {
-        if self.streaming.len >= self.limits.streams() {
+    pub fn begin_stream(&mut self, ticket: Ticket, with_reports: bool) -> bool {
+        while !self
+            .limits
+            .fit(self.streaming.len + 1, self.with_reports.len() + usize::from(with_reports))
+        {
             let held_by = |ticket: &Ticket| self.streaming.held_by(ticket.origin);
             let richer = |other: &Ticket| held_by(other) > held_by(&ticket) + 1;
             let Some(displaced) = self.streaming.first_to_go().filter(richer) else { return false };
@@ -156,6 +162,7 @@ impl Places {
         }
         let Some(task) = self.asking.remove(ticket) else { return false };
         self.streaming.insert(ticket, task);
+        self.with_reports.extend(with_reports.then_some(ticket));
         true
     }
 }
@@ -197,6 +204,19 @@ mod tests {
         let order = std::iter::from_fn(|| waiting.take_next(&places)).map(|(it, ())| it.number);
         let expected = [500].into_iter().chain(2..).take(Limits::WAITING);
         assert_eq!(order.collect::<Vec<_>>(), expected.collect::<Vec<_>>());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stream_with_reports_takes_the_room_of_five() {
+        for (with_reports, room) in [(false, 50), (true, 10)] {
+            let tickets = Vec::from_iter((0..100).map(strangers));
+            let mut places = filled_with(&tickets);
+            places.limits.memory_bytes = 320_000;
+            assert_eq!(
+                tickets.iter().filter(|it| places.begin_stream(**it, with_reports)).count(),
+                room
+            );
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -7,6 +7,7 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::response::Response;
@@ -18,7 +19,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::{JoinSet, yield_now};
 
-use super::memory::Reserved;
+use super::memory::Share;
 use super::subscriber::Subscription;
 use crate::lock;
 
@@ -36,7 +37,9 @@ struct State {
     /// A request has been read since the connection was last woken.
     has_asked: bool,
     /// The memory of the answers that are not yet all sent.
-    reserved: Vec<Reserved>,
+    reserved: Vec<Share>,
+    /// What the socket is to take for its stall timeout, before it next writes.
+    stall_timeout: Option<Duration>,
     subscription: Option<Subscription>,
 }
 
@@ -59,7 +62,12 @@ impl Progress {
         }
     }
 
-    pub fn hold_until_sent(&self, memory: Reserved) {
+    /// A client that takes nothing for so long is dropped.
+    pub fn set_stall_timeout(&self, timeout: Duration) {
+        lock(&self.0).stall_timeout = Some(timeout);
+    }
+
+    pub fn hold_until_sent(&self, memory: Share) {
         lock(&self.0).reserved.push(memory);
     }
 
@@ -147,6 +155,15 @@ impl Drop for Unmade {
 /// A socket that tells when an answer is sent: the HTTP library flushes it once its own buffer is empty.
 pub struct Watched(pub TcpStream, pub Progress);
 
+impl Watched {
+    fn take_stall_timeout(&self) {
+        #[cfg(target_os = "linux")]
+        if let Some(timeout) = lock(&self.1.0).stall_timeout.take() {
+            socket2::SockRef::from(&self.0).set_tcp_user_timeout(Some(timeout)).ok();
+        }
+    }
+}
+
 type Polled<T> = Poll<io::Result<T>>;
 
 impl AsyncWrite for Watched {
@@ -159,6 +176,7 @@ impl AsyncWrite for Watched {
     }
 
     fn poll_write(mut self: Pin<&mut Self>, task: &mut Context, bytes: &[u8]) -> Polled<usize> {
+        self.take_stall_timeout();
         Pin::new(&mut self.0).poll_write(task, bytes)
     }
 
@@ -167,6 +185,7 @@ impl AsyncWrite for Watched {
         task: &mut Context,
         slices: &[IoSlice],
     ) -> Polled<usize> {
+        self.take_stall_timeout();
         Pin::new(&mut self.0).poll_write_vectored(task, slices)
     }
 

@@ -15,10 +15,10 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use tokio::sync::Semaphore;
 
-use super::Api;
 use super::answer::{Answer, Span};
 use super::progress::Progress;
 use super::shared::is_shared;
+use super::{Api, Origin};
 use crate::lock;
 
 const PROMPT_ROUTES: [&str; 6] = [
@@ -41,9 +41,13 @@ const PART_BYTES: usize = 80 * 1024;
 pub struct Queues(Mutex<BTreeMap<(String, bool), Arc<Semaphore>>>);
 
 pub async fn take_turns(State(api): State<Arc<Api>>, mut request: Request, next: Next) -> Answer {
-    let route = request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str);
+    let route =
+        request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str).to_owned();
+    let (route, origin) = (route.as_str(), request.extensions().get::<Origin>().copied());
     let progress = request.extensions().get::<Progress>();
-    let Some(progress) = progress.filter(|_| !PROMPT_ROUTES.contains(&route)).cloned() else {
+    let Some((progress, origin)) =
+        progress.filter(|_| !PROMPT_ROUTES.contains(&route)).cloned().zip(origin)
+    else {
         return Ok(next.run(request).await);
     };
     let span = Query::<Span>::try_from_uri(request.uri()).ok().and_then(|it| it.epochs().ok());
@@ -56,7 +60,7 @@ pub async fn take_turns(State(api): State<Arc<Api>>, mut request: Request, next:
     let response = next.run(request).await;
     let bytes = response.body().size_hint().exact().map_or(PART_BYTES, |it| it as usize);
     if !is_few_outcomes && bytes > SMALL_ANSWER_BYTES && !is_shared(&response) {
-        progress.hold_until_sent(api.memory.reserve(bytes)?);
+        progress.hold_until_sent(api.memory.share(bytes, origin, route)?);
     }
     Ok(response)
 }
