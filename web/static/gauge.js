@@ -6,13 +6,14 @@
 import { courseOf, isCalm, isOnDatum } from "./course.js";
 import { savedReading, savedTurns, saveReadings } from "./memory.js";
 import { verifierFor } from "./verify.js";
-import { clock, duration, marks, metres, trend } from "./words.js";
+import { duration, marks, metres, trend, zonedClock } from "./words.js";
 
 export class Gauge {
   /** The newest reading that passed the check; an older one never replaces it. */
   latest = null;
-  /** The checked reading that the trend is measured from. */
+  /** The checked readings that the trend is measured from. */
   earlier = null;
+  recent = null;
   /** Whether the last reading offered failed the check. */
   forged = false;
   /** The stage, and the checked readings that last raised and lowered it. */
@@ -67,25 +68,27 @@ export class Gauge {
   }
 
   /** Takes what the server calls its latest reading, and any that it gives for the trend and the stage. */
-  async offer({ latest, earlier, turns, stage_epochs }) {
+  async offer({ latest, earlier, recent, turns, stage_epochs }) {
     if (latest?.status !== "signed") return;
     // The datum has changed since this page was written, and the page will soon load itself anew.
     if (isOnDatum(this.info, latest) && !isOnDatum({ stage_epochs }, latest)) return;
     this.forged = !(await this.isGenuine(latest));
     if (this.forged) return;
     if (latest.epoch > (this.arrivals[0]?.epoch ?? -1)) {
-      this.arrivals = [{ epoch: latest.epoch, at_ms: performance.now() }, ...this.arrivals.slice(0, 2)];
+      const wasStale = Date.now() - latest.time_ms > this.info.stale_after_ms;
+      this.arrivals = [{ epoch: latest.epoch, at_ms: performance.now(), wasStale }, ...this.arrivals.slice(0, 2)];
     }
-    await this.offerPast({ earlier, turns }, [latest]);
+    await this.offerPast({ earlier, recent, turns }, [latest]);
   }
 
-  async offerPast({ earlier, turns }, checked = []) {
+  async offerPast({ earlier, recent, turns }, checked = []) {
     const readings = [...checked, ...(await this.newTurns(turns))];
     await this.recall();
     this.take(readings);
     this.knowsPast ||= Boolean(turns);
     if (readings.length) saveReadings(this.info, this.latest, this.turns);
     if (await this.isGenuine(earlier)) this.earlier = earlier;
+    if (await this.isGenuine(recent)) this.recent = recent;
   }
 
   /** Age goes by this device's clock: a server that replays old readings would lie about its own. */
@@ -111,9 +114,9 @@ export class Gauge {
     this.banner.hidden = !stage;
     if (stage) fill(this.banner, { state, severity: stage.severity }, this.warningTexts());
     const { fell } = this.course;
-    const isClear = !stage && fell && Date.now() - fell.time_ms < this.info.all_clear_ms;
+    const isClear = state === "verified" && !stage && fell && Date.now() - fell.time_ms < this.info.all_clear_ms;
     this.allClear.hidden = !isClear;
-    if (isClear) setText(this.allClear.lastElementChild, `All clear since ${clock(fell.time_ms)}`);
+    if (isClear) setText(this.allClear.lastElementChild, `All clear since ${zonedClock(fell.time_ms)}`);
   }
 
   warningTexts() {
@@ -126,7 +129,7 @@ export class Gauge {
       advice: stage.instruction ?? "",
       age:
         state === "verified"
-          ? `${level}, measured ${when}. ${trend(this.earlier, this.latest, this.info)}.`
+          ? `${level}, measured ${when}. ${trend(this)}.`
           : `⚠ Last checked reading: ${level}, ${when}. This warning stands until a newer one lifts it.`,
     };
   }
@@ -140,7 +143,8 @@ export class Gauge {
     const level = `${metres(this.latest.level_mm)} m`;
     if (this.state === "stale") {
       // It is only a hint, since a server could also be replaying old readings.
-      const isFlowing = performance.now() - this.arrivals[2]?.at_ms < 2 * this.info.stale_after_ms;
+      const isFlowing =
+        this.arrivals[0]?.wasStale && performance.now() - this.arrivals[2]?.at_ms < 2 * this.info.stale_after_ms;
       const hint = isFlowing ? " Readings keep arriving, so check whether this device's clock is fast." : "";
       const check =
         this.age_ms > 0
@@ -154,7 +158,7 @@ export class Gauge {
     const calm = this.info.stages.length && isKnown ? verdict : "";
     return {
       level,
-      trend: trend(this.earlier, this.latest, this.info),
+      trend: trend(this),
       stage: this.stage ? `${marks(this.stage)} ${this.stage.name}` : calm,
       check: `✓ Signature checked · ${duration(this.age_ms)} ago`,
     };

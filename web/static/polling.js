@@ -3,6 +3,8 @@
 // Pages poll rather than hold a stream open, so that an ordinary cache can answer for the relay.
 
 const REQUEST_TIMEOUT_MS = 10_000;
+const PARTS_EVERY_MS = 5000;
+const SILENT_AFTER_MS = 20_000;
 
 async function get(path) {
   const abort = new AbortController();
@@ -23,4 +25,22 @@ export async function repeat(gap_ms, step) {
     if (!document.hidden) await step().catch(console.warn);
     await new Promise((resume) => setTimeout(resume, gap_ms));
   }
+}
+
+/** Keeps replacing this page's parts by those at the path, and shows #silent while that fails. */
+export function keepFresh(path, selector, prepare = () => {}) {
+  let [heard_ms, hasHeard] = [Date.now(), false];
+  const tell = () => (document.getElementById("silent").hidden = Date.now() - heard_ms < SILENT_AFTER_MS);
+  setInterval(tell, 1000);
+  repeat(PARTS_EVERY_MS, async () => {
+    // A saved copy may be of any age.
+    const page = await getPage(path).finally(() => hasHeard || (heard_ms = -Infinity));
+    for (const fresh of page.querySelectorAll(selector)) {
+      prepare(fresh);
+      const shown = document.getElementById(fresh.id);
+      // A link that is replaced loses the keyboard's focus.
+      if (!shown.isEqualNode(fresh)) shown.replaceWith(fresh);
+      [heard_ms, hasHeard] = [Date.now(), true];
+    }
+  });
 }

@@ -9,13 +9,16 @@ export function height(mm) {
   return size_cm < 100 ? `${size_cm} cm` : `${metres(size_cm * 10)} m`;
 }
 
-export const clock = (time_ms, seconds) =>
+export const clock = (time_ms, seconds, timeZoneName) =>
   new Date(time_ms).toLocaleTimeString([], {
     hourCycle: "h23",
     hour: "2-digit",
     minute: "2-digit",
     second: seconds ? "2-digit" : undefined,
+    timeZoneName,
   });
+
+export const zonedClock = (time_ms) => clock(time_ms, false, "short");
 
 export const day = (time_ms) => new Date(time_ms).toLocaleDateString([], { weekday: "short", day: "numeric" });
 
@@ -29,7 +32,14 @@ export function duration(ms) {
 
 export const count = (n, one, many = `${one}s`) => `${n}\u00a0${n === 1 ? one : many}`;
 
-export function trend(earlier, latest, { trend_ms, steady_mm, steady_after_ms }) {
+/** The change since the earlier reading, unless the river has since turned: then since the recent one. */
+export function trend({ earlier, recent, latest, info }) {
+  const way = ({ level_mm }) => Math.sign(Math.trunc((latest.level_mm - level_mm) / info.steady_mm));
+  const hasTurned = earlier && recent && way(recent) && way(recent) !== way(earlier);
+  return change(hasTurned ? recent : earlier, latest, info);
+}
+
+function change(earlier, latest, { trend_ms, steady_mm, steady_after_ms }) {
   const unknown = "Trend not known yet";
   const span_ms = earlier ? latest.time_ms - earlier.time_ms : 0;
   if (span_ms <= 0 || span_ms > 2 * trend_ms) return unknown;

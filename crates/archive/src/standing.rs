@@ -31,6 +31,7 @@ pub(crate) struct Standing {
     was_whole: AtomicBool,
     faults: Mutex<BTreeMap<&'static str, String>>,
     alerts_good_until: Mutex<Option<Instant>>,
+    process_fault: Mutex<Option<String>>,
     unopened: Mutex<Vec<Option<ReachId>>>,
 }
 
@@ -51,6 +52,15 @@ impl Archive {
     /// The other reaches that this process should serve, and cannot. Some may have no known name.
     pub fn set_unopened_reaches(&self, reaches: Vec<Option<ReachId>>) {
         *lock(&self.standing().unopened) = reaches;
+    }
+
+    /// Why the whole process is unhealthy, though this reach may be sound.
+    pub fn set_process_fault(&self, fault: Option<String>) {
+        *lock(&self.standing().process_fault) = fault;
+    }
+
+    pub(crate) fn process_fault(&self) -> Option<String> {
+        lock(&self.standing().process_fault).clone()
     }
 
     pub(crate) fn unopened_reaches(&self) -> Vec<Option<ReachId>> {

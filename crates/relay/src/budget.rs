@@ -2,9 +2,11 @@
 //!
 //! Following comes first, since without it there is nothing to serve.
 
-use std::fs;
 use std::num::NonZeroU32;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
+use std::process::Command;
+use std::{env, fs};
 
 use basin_archive::{Limits, STACK_BYTES};
 use rlimit::Resource;
@@ -73,6 +75,17 @@ impl Budget {
         tracing::info!(memory_mib, files, streams, requests, "room for clients");
         Ok(limits)
     }
+}
+
+/// glibc reserves 64 MiB of address space for each thread's arena, which would use up `RLIMIT_AS`.
+/// Only the environment at the start can tell it to keep one arena.
+pub fn restart_if_address_space_is_limited() -> std::io::Result<()> {
+    const ARENAS: &str = "MALLOC_ARENA_MAX";
+    if Resource::AS.get_soft()? == rlimit::INFINITY || env::var_os(ARENAS).is_some() {
+        return Ok(());
+    }
+    let (mut command, mut args) = (Command::new(env::current_exe()?), env::args_os());
+    Err(command.arg0(args.next().unwrap_or_default()).args(args).env(ARENAS, "1").exec())
 }
 
 /// The machine's memory, or less if this process's control group or one above it says so.

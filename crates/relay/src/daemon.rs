@@ -10,7 +10,7 @@ use std::{fs, io, process};
 use axum::Router;
 use basin_archive::{Archive, Request, Server};
 use basin_node::{Charters, Upkeep};
-use basin_residents::Residents;
+use basin_residents::{AlertMemory, Residents};
 use futures_util::{Stream, StreamExt, stream};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
@@ -26,6 +26,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Runs the relay that this file configures, until SIGTERM or SIGINT.
 pub fn run(config_path: &Path, upkeep: Upkeep) -> Result<(), RelayError> {
+    crate::budget::restart_if_address_space_is_limited()?;
     basin_node::ignore_hangups()?;
     Relay { upkeep, ..Relay::open(&Config::load(config_path)?)? }.run(config_path)
 }
@@ -42,6 +43,7 @@ pub struct Relay {
     reaches: Vec<(Arc<Reach>, PathBuf)>,
     wrap: Arc<dyn Fn(Router) -> Router + Send + Sync>,
     residents: Option<basin_residents::Config>,
+    alerts: AlertMemory,
     failures: mpsc::Receiver<RelayError>,
 }
 
@@ -64,6 +66,7 @@ impl Relay {
             reaches: Vec::new(),
             wrap: Arc::new(|router| router),
             residents: None,
+            alerts: AlertMemory::new(&config.pin_dir),
             failures,
         };
         relay.take_in(config).map(|()| relay)
@@ -146,7 +149,7 @@ impl Relay {
                 tracing::warn!("the earlier settings stay: {error}");
             }
             self.follow_from(known, &mut following);
-            // Each reach's alerts have one writer, which carries on from the file of the last.
+            // Each reach's alerts have one writer, which carries on from the last.
             alerting.shutdown().await;
             successors.send(self.server(&mut alerting)?).ok();
             tracing::info!(new_reaches = self.reaches.len() - known, "reloaded");
@@ -178,11 +181,18 @@ impl Relay {
         let limits = self.budget.limits(reaches.len(), sources)?;
         let mut server =
             Server::new(self.archives(), limits).for_relay().on_cores(self.budget.cores);
+        let mut places = self.residents.iter().flat_map(|it| &it.reaches);
+        let unwarned = places.find(|it| !it.stages.is_empty() && !wanted.contains_key(&it.reach));
+        let fault = unwarned.map(|it| {
+            format!("{} cannot be opened, and so gets no flood alerts: the log says why", it.reach)
+        });
+        reaches.iter().for_each(|it| it.archive.set_process_fault(fault.clone()));
         if let Some(settings) = self.residents.clone() {
-            let residents =
-                Residents::new(settings, &config.http, &config.pin_dir, self.archives());
+            let residents = Residents::new(settings, &config.http, &self.alerts, self.archives());
             server = server.routes(residents.routes());
             alerting.spawn(residents.watch());
+        } else {
+            self.archives().iter().for_each(|it| it.set_alerts_good_until(None));
         }
         for reach in &reaches {
             let mut places = self.residents.iter().flat_map(|it| &it.reaches);

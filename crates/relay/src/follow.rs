@@ -41,6 +41,8 @@ pub struct Told {
     first_greeted: Option<Instant>,
     /// Those that opened a stream when they were last asked. Before the founding it carries nothing.
     answering: BTreeSet<String>,
+    /// Those that have shown more than a reach before its founding has, whether or not it could be used.
+    founded: BTreeSet<String>,
 }
 
 /// Keeps one task on each source, and the reach's status up to date.
@@ -72,7 +74,16 @@ async fn attend(reach: Arc<Reach>, source: String) {
 /// The lock keeps an older status from replacing a newer.
 fn publish_status(reach: &Reach) {
     let told = lock(&reach.told);
+    reach.archive.set_fault("key", key_fault(reach, &told));
     reach.archive.publish_status(status(reach, &told));
+}
+
+fn key_fault(reach: &Reach, told: &Told) -> Option<String> {
+    let one_honest = reach.archive.roster_in_force()?.witness_quorum().one_honest();
+    (reach.archive.keyed().is_none() && told.founded.len() >= one_honest).then(|| {
+        let id = reach.archive.reach();
+        format!("it has not taken its witnesses' key. Check its charter, and {id}.pem in `pin_dir`")
+    })
 }
 
 fn status(reach: &Reach, told: &Told) -> Status {
@@ -85,7 +96,8 @@ fn status(reach: &Reach, told: &Told) -> Status {
     status.warnings.extend(lock(&reach.unsaved).clone());
     let roster = reach.archive.roster_in_force();
     let (Some(_), Some(roster)) = (reach.archive.keyed(), &roster) else {
-        status.is_cut_off = roster.is_some_and(|it| could_sign_without(&it, told.answering.len()));
+        let awaiting_founders = told.answering.difference(&told.founded).count();
+        status.is_cut_off = roster.is_some_and(|it| could_sign_without(&it, awaiting_founders));
         status.warnings.push("waiting for a witness to prove the reach's key".into());
         return status;
     };
@@ -180,7 +192,11 @@ async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Resul
             has_backed_up = opened_ms - shown_ms > patience.as_millis() as u64
                 && outcome.epoch < reach.current_epoch().saturating_sub(1);
         }
-        unheard_after(period, reach, source, admit(reach, &event)).await?;
+        let has_shown_more = || lock(&reach.told).founded.insert(source.to_owned());
+        (event.kind == "key").then(has_shown_more);
+        let admitted = unheard_after(period, reach, source, admit(reach, &event)).await;
+        admitted.is_err().then(has_shown_more);
+        admitted?;
         // It has asked for a long past, and opens the stream again for the news alone.
         if resume_after.is_some() && reach.is_clock_far_behind() {
             break;

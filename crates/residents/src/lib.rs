@@ -54,12 +54,11 @@ impl Residents {
         let archives = Vec::from_iter(archives);
         let config =
             Config::load(config_path, &Vec::from_iter(archives.iter().map(Archive::reach)))?;
-        Ok(Self::new(config, http, dir, archives))
+        Ok(Self::new(config, http, &AlertMemory::new(dir), archives))
     }
 
     /// Likewise, with a configuration that has been checked.
-    pub fn new(config: Config, http: &str, dir: &Path, archives: Vec<Archive>) -> Self {
-        let memory = &AlertMemory::new(dir);
+    pub fn new(config: Config, http: &str, memory: &AlertMemory, archives: Vec<Archive>) -> Self {
         let alerts_revision = Arc::<AtomicU64>::default();
         let reach = |archive: Archive| {
             let (place, given) = (config.place(archive.reach()), watch::Sender::default());

@@ -46,16 +46,13 @@ impl Cache {
             Self::Seconds(age) => header(format!("public, max-age={age}, s-maxage={age}")),
             Self::Polled => polled(1),
             Self::Until { due_ms, present_ms } => {
-                let (left_ms, wall_ms) = (due_ms.saturating_sub(present_ms), now_ms());
-                // nginx keeps an answer to the end of the second that this names, by its own clock.
-                // That may agree with our wall clock or with the witnesses, so the slower one counts.
-                // Either may be ahead, so it names no second that is well after the news was due.
-                if present_ms < due_ms.saturating_add(1000) {
-                    let now_ms = wall_ms.min(present_ms);
-                    last_second =
-                        Some(((now_ms + left_ms) / 1000).saturating_sub(1).max(now_ms / 1000));
+                // nginx keeps an answer to the end of the second that this names, by its own clock. So
+                // it names none if clocks disagree, nor one that is well after the news was due.
+                if now_ms().abs_diff(present_ms) < 1000 && present_ms < due_ms.saturating_add(1000)
+                {
+                    last_second = Some((due_ms / 1000).saturating_sub(1).max(present_ms / 1000));
                 }
-                polled(left_ms / 1000)
+                polled(due_ms.saturating_sub(present_ms) / 1000)
             }
             Self::ForEver => HeaderValue::from_static(FOR_EVER),
         };

@@ -66,6 +66,8 @@ async fn answer_or_defer(api: Arc<Api>, request: Request, next: Next) -> Respons
     let may_be_its_own = |it: &ReachId| api.archives.contains_key(it) || !unopened(&api).is_empty();
     let named =
         request.uri().path().split('/').find_map(|it| it.parse().ok().filter(may_be_its_own));
+    // A reach stands for its whole area there.
+    let named = named.filter(|_| !request.uri().path().starts_with("/areas/"));
     let refusal = || {
         let refusal = Refusal::new(StatusCode::FORBIDDEN, "this server is behind: ask another");
         ([(HOLDS, holds(&api, named).to_string())], refusal)

@@ -49,13 +49,22 @@ async fn a_relay_that_cannot_open_a_reach_sends_the_cache_on_for_all_that_covers
     let damaged = rig.config.charters[0].with_file_name("r08.toml");
     std::fs::write(&damaged, "").unwrap();
     rig.config.charters.push(damaged);
+    let residents = rig.config.pid_file.with_file_name("residents.toml");
+    let stages = "stages = [{ name = 'Flood', level_mm = 1, severity = 'Severe' }]";
+    std::fs::write(
+        &residents,
+        format!("title = 'a'\n[[reaches]]\nreach = 'r08'\nname = 'b'\n{stages}"),
+    )
+    .unwrap();
+    rig.config.residents = Some(residents);
     let relay = current_relay(&mut rig).await;
+    assert_eq!(&answer_to_a_try(&relay.http, "/areas/r07", "yes").await[9..12], "403");
     for (leaf, status) in [("", "403"), ("/r08/latest", "403"), ("/r07/key.pem", "200")] {
         let answer = answer_to_a_try(&relay.http, &format!("/v1/reaches{leaf}"), "yes").await;
         assert_eq!(&answer[9..12], status, "{leaf}");
         assert_eq!(answer.contains("cache-control"), status == "200", "{answer}");
     }
-    assert!(health_of(&relay).await.contains("r08"));
+    assert!(health_of(&relay).await.contains("r08 cannot be opened"));
 }
 
 #[tokio::test]
@@ -160,4 +169,16 @@ async fn a_leaver_whose_witnesses_are_all_gone_gets_the_rosters_from_its_relays(
     keep_whole(archive, charter, key, relays, &rig.config.pin_dir, drop).unwrap();
     let generation = || leaver.archive.roster_in_force().map(|it| it.generation);
     eventually("it has the roster", async || generation() == Some(1)).await;
+}
+
+#[tokio::test]
+async fn a_relay_with_a_wrong_key_pinned_is_behind_and_names_the_file() {
+    let mut rig = Rig::new(Group::unhurried(), 0);
+    let wrong = basin_archive::wire::key_to_pem(&rig.group.impostor().key());
+    std::fs::create_dir(&rig.config.pin_dir).unwrap();
+    std::fs::write(rig.config.pin_dir.join("r07.pem"), wrong).unwrap();
+    rig.start(0..4);
+    let relay = rig.relay();
+    eventually("it names the file", async || health_of(&relay).await.contains("r07.pem")).await;
+    assert!(relay.archive.is_behind());
 }

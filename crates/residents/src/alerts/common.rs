@@ -1,16 +1,17 @@
 //! The common alerts: those that follow from the settings and from every reading of a flood.
 //!
-//! Relays that are set alike derive the same ones, byte for byte, whenever they were up. So a consumer
+//! Relays that are set alike derive the same ones, but for the signatures, whenever they were up. So a consumer
 //! can drop the copies, and one relay can end another's warning. Nothing here is saved.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use basin_archive::Archive;
 use basin_archive::wire::OutcomeJson;
 use basin_reading::Epoch;
 
-use super::message::{Alert, RENEW_MS, Settings};
+use super::given::ALERTS_KEPT;
+use super::message::{Alert, Heading, RENEW_MS, Settings};
 use crate::course::{Course, is_calm};
 
 /// A flood's start is sought so far back: two weeks at the usual period.
@@ -96,11 +97,24 @@ impl Common {
         self.alerts.back().filter(|_| self.is_whole && self.course.stage(&settings.place).is_some())
     }
 
+    /// The unexpired warnings that no message will name, of those in the feed with the next one. A
+    /// consumer that has been away may still hold them.
+    fn ended_out_of_sight(&self, now_ms: u64) -> Vec<Heading> {
+        let newest = || self.alerts.iter().rev();
+        let named = BTreeSet::from_iter(
+            newest().take(ALERTS_KEPT - 1).flat_map(|it| &it.references).map(|it| &it.name),
+        );
+        let warnings = newest().skip(1).filter(|it| it.is_warning() && it.is_unexpired(now_ms));
+        warnings.map(Alert::heading).filter(|it| !named.contains(&it.name)).cloned().collect()
+    }
+
     fn write(&mut self, settings: &Settings, sent_ms: u64, is_update: bool) {
         let Some(reading) = self.course.latest else { return };
         let last = self.alerts.back().filter(|_| is_update);
         let stages = [last.and_then(|it| it.stage.as_ref()), self.course.stage(&settings.place)];
-        let references = Vec::from_iter(last.map(Alert::heading).cloned());
+        let mut references =
+            if stages[1].is_none() { self.ended_out_of_sight(sent_ms) } else { Vec::new() };
+        references.extend(last.map(Alert::heading).cloned());
         self.alerts.push_back(settings.write(sent_ms, reading, stages, references));
         if self.alerts.len() > MOST_ALERTS {
             self.alerts.pop_front();

@@ -22,7 +22,7 @@ use crate::AlertStatus::Actual;
 use crate::course::{Course, height, level_mm};
 use crate::{Severity, Stage};
 
-const ALERTS_KEPT: usize = 16;
+pub const ALERTS_KEPT: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Given {
@@ -58,7 +58,13 @@ impl Given {
     }
 
     pub fn update(&mut self, settings: &Settings, common: &Common, at: Moment) {
-        self.course = self.course.with(&settings.place, common.course.readings());
+        // A crest from before the settings changed raises no stage, not even by the hysteresis.
+        let since_ms =
+            self.settings.as_ref().filter(|_| self.warning().is_none()).map_or(0, |it| it.1);
+        let readings = || self.course.readings().chain(common.course.readings());
+        let first_ms = readings().map(|it| it.time_ms).max().unwrap_or(0).min(since_ms);
+        self.course =
+            Course::default().with(&settings.place, readings().filter(|it| it.time_ms >= first_ms));
         for alert in common.alerts.range(self.first_to_follow(common)..) {
             self.give(alert.clone(), at);
         }
@@ -117,6 +123,10 @@ impl Given {
             && warning.is_some_and(|it| it.reading.time_ms == latest.time_ms)
         {
             stage = before;
+        }
+        // Without stages it can tell only whether the river is still at that of its warning.
+        if stages.is_empty() {
+            stage = Some(before.filter(|it| is_still_at(it, settings, latest))?);
         }
         let must_be_repeated = |it: &Alert| {
             let is_due = at.now_ms.abs_diff(it.heading().sent_ms) >= RENEW_MS;
@@ -183,6 +193,9 @@ impl Given {
         let named = self.warning().into_iter();
         let named = named.flat_map(|it| it.references.iter().chain([it.heading()]));
         let mut all = Vec::from_iter(ended.chain(named.filter(|it| it.expires_ms.is_none())));
+        // So is what earlier messages have ended, since those may leave the feed before it expires.
+        let ended_before = self.alerts.iter().flat_map(|it| &it.references);
+        all.extend(ended_before.filter(|it| it.expires_ms > Some(at.now_ms)));
         all.retain(|it| may_name(it, settings));
         all.sort_by_key(|it| (it.sent_ms, &it.name));
         all.dedup();
@@ -232,14 +245,16 @@ fn outranks(
     stage: Option<&Stage>,
     at: Moment,
 ) -> bool {
-    let reach_mm =
-        level_mm(latest).map(|it| it.saturating_add_unsigned(settings.place.hysteresis_mm));
     !is_by(warning, settings)
         && binds(warning, settings)
         && warning.is_unexpired(at.now_ms)
         && severity(stage) < severity(warning.stage.as_ref())
         && warning.reading.epoch >= at.datum_from
-        && reach_mm >= height(warning.stage.as_ref())
+        && warning.stage.iter().all(|it| is_still_at(it, settings, latest))
+}
+
+fn is_still_at(stage: &Stage, settings: &Settings, latest: OutcomeJson) -> bool {
+    level_mm(latest) >= Some(stage.level_mm.saturating_sub_unsigned(settings.place.hysteresis_mm))
 }
 
 /// Newest first. Bounds a message's references, however often the river changes its stage.

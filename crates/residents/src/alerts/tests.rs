@@ -347,3 +347,19 @@ fn a_relay_ends_the_warning_of_one_that_holds_another_signature_of_its_reading()
     assert_eq!(element(&ends[0], "references"), full_name(&consumer.standing[0]));
     assert_eq!(ends[0], ends[1]);
 }
+
+#[test]
+fn the_all_clear_ends_a_warning_whose_successor_has_left_the_feed() {
+    // A relay that lacks the flood's start writes messages of its own.
+    for first in [0, 5] {
+        let (mut relay, mut consumer) = (Relay::new(), Consumer::default());
+        relay.learn(first..10, MAJOR_MM);
+        assert_eq!(consumer.poll(&mut relay, 9), [MAJOR]);
+        for minute in 10..70 {
+            relay.learn(minute..minute + 1, [4500, MAJOR_MM][minute as usize % 2]);
+            relay.run(minute);
+        }
+        relay.learn(70..71, CALM_MM);
+        assert_eq!(consumer.poll(&mut relay, 70), NONE);
+    }
+}

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use askama::Template;
 use axum::extract::State;
 use axum::response::Response;
-use basin_archive::{Refusal, Sharing, now_ms};
+use basin_archive::{Refusal, Sharing};
 use basin_reading::ReachId;
 
 use super::{assets, html, readings_of, this_second};
@@ -54,10 +54,10 @@ impl<'a> Summary<'a> {
         let warning = |it: &'a Reach| Some((&it.place, it.course().stage(&it.place)?));
         let mut warnings = Vec::from_iter(basin.reaches.values().filter_map(warning));
         warnings.sort_by_key(|(_, stage)| Reverse(stage.severity));
-        let now_ms = now_ms();
+        let now_ms = basin.present_ms();
         let is_in_doubt = |it: &&Reach| {
             it.archive.latest().is_none_or(|latest| {
-                it.is_stale(latest.time_ms, now_ms)
+                it.is_stale(latest.time_ms)
                     || !it.place.stage_epochs(&it.archive).contains(&latest.epoch)
             })
         };

@@ -17,6 +17,7 @@ macro_rules! files {
 }
 
 const FILES: &[(&str, &[u8])] = files![
+    "static/" "alerts.js",
     "static/" "areas.js",
     "static/" "basin.css",
     "static/" "course.js",

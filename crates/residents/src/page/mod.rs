@@ -20,7 +20,7 @@ use axum::response::Response;
 use axum::routing::get;
 use axum::{Json, Router};
 use basin_archive::wire::text::Text;
-use basin_archive::wire::{OutcomeJson, text};
+use basin_archive::wire::{OutcomeJson, Verdict, text};
 use basin_archive::{Cache, Refusal, Segments, Sharing, now_ms};
 use basin_reading::{Epoch, ReachId, Reading};
 use serde::Serialize;
@@ -36,6 +36,8 @@ use crate::{AlertStatus, Basin, Place, Reach, Stage, render, stale_after_ms, wor
 const TREND_MS: u64 = 5 * 60_000;
 const STEADY_MM: u32 = 20;
 const STEADY_AFTER_MS: u64 = 4 * 60_000;
+/// If the river has turned within so long, the trend is the change over that.
+const TURN_MS: u64 = 60_000;
 const TABLE_ROWS: u64 = 12;
 
 pub fn routes(basin: Arc<Basin>) -> Router {
@@ -83,6 +85,7 @@ struct Readings {
     reach: ReachId,
     latest: Option<OutcomeJson>,
     earlier: Option<OutcomeJson>,
+    recent: Option<OutcomeJson>,
     turns: Vec<OutcomeJson>,
     /// Tells an open page that its own are out of date.
     stage_epochs: Range<Epoch>,
@@ -113,8 +116,8 @@ impl Reach {
         (history::version(&self.archive), turns.next(), turns.next())
     }
 
-    fn is_stale(&self, time_ms: u64, now_ms: u64) -> bool {
-        now_ms.saturating_sub(time_ms) > stale_after_ms(&self.archive)
+    fn is_stale(&self, time_ms: u64) -> bool {
+        self.archive.present_ms().saturating_sub(time_ms) > stale_after_ms(&self.archive)
     }
 
     fn settings(&self, basin: &Basin) -> Option<Settings<'_>> {
@@ -140,10 +143,12 @@ impl Reach {
     }
 
     fn readings(&self) -> Readings {
-        let earlier = self.outcomes(TREND_MS).find(|json| json.signed_reading().is_some());
+        let first_within =
+            |span_ms| self.outcomes(span_ms).find(|it| it.signed_reading().is_some());
+        let [earlier, recent] = [TREND_MS, TURN_MS].map(first_within);
         let (latest, turns) = (self.archive.latest(), self.course().turns().collect());
         let stage_epochs = self.place.stage_epochs(&self.archive);
-        Readings { reach: self.place.reach, latest, earlier, turns, stage_epochs }
+        Readings { reach: self.place.reach, latest, earlier, recent, turns, stage_epochs }
     }
 
     /// The feed may still be waiting for earlier epochs, but the page shows the latest at once.
@@ -159,14 +164,16 @@ impl Reach {
         outcomes.map(|(epoch, outcome)| self.archive.json(epoch, outcome))
     }
 
-    fn row(&self, now_ms: u64) -> Row<'_> {
-        let Readings { latest, earlier, stage_epochs, .. } = self.readings();
-        let [latest, earlier] = [latest, earlier].map(|json| Some(json?.signed_reading()?.reading));
+    fn row(&self) -> Row<'_> {
+        let Readings { latest, earlier, recent, stage_epochs, .. } = self.readings();
+        let [latest, earlier, recent] =
+            [latest, earlier, recent].map(|json| Some(json?.signed_reading()?.reading));
+        let mut trends = [recent, earlier].into_iter().filter_map(|it| Some(trend(it?, latest?)));
         Row {
             place: &self.place,
             latest,
-            stale: latest.is_some_and(|latest| self.is_stale(latest.time_ms, now_ms)),
-            trend: earlier.zip(latest).map_or("", |(earlier, latest)| trend(earlier, latest)),
+            stale: latest.is_some_and(|latest| self.is_stale(latest.time_ms)),
+            trend: trends.find(|it| !it.is_empty()).unwrap_or(""),
             is_off_datum: latest.is_some_and(|it| !stage_epochs.contains(&it.epoch)),
             stage: self.course().stage(&self.place),
         }
@@ -218,6 +225,11 @@ fn this_second() -> u64 {
 }
 
 impl Basin {
+    fn present_ms(&self) -> u64 {
+        let mut archives = self.reaches.values().map(|it| &it.archive);
+        archives.find(|it| it.knows_the_time()).map_or_else(now_ms, |it| it.present_ms())
+    }
+
     /// Any of an area's reaches names it, so a bookmark outlasts new reaches and new borders.
     fn area_of(&self, name: &str) -> Result<usize, Refusal> {
         let reach = self.reach(&name.to_lowercase())?.place.reach;
@@ -275,8 +287,8 @@ async fn area_readings(
 
 async fn overview(basin: &Basin, area: usize, sharing: Sharing) -> Result<Response, Refusal> {
     let page = || {
-        let now_ms = now_ms();
-        let rows = basin.reaches_of(area).map(|reach| reach.row(now_ms)).collect();
+        let now_ms = basin.present_ms();
+        let rows = basin.reaches_of(area).map(Reach::row).collect();
         let settings = basin.reaches_of(area).filter_map(|reach| reach.settings(basin)).collect();
         html(&OverviewPage { basin, now_ms, rows, settings })
     };
@@ -320,11 +332,12 @@ async fn reach(
         return Notice::not_started(&basin.title).answer(&request);
     }
     let page = || {
-        let (now_ms, settings) = (now_ms(), reach.settings(&basin).expect("a key stays"));
+        let (now_ms, settings) =
+            (reach.archive.present_ms(), reach.settings(&basin).expect("a key stays"));
         let mut recent: Vec<_> =
             reach.outcomes(settings.period_ms.saturating_mul(TABLE_ROWS)).collect();
         recent.reverse();
-        html(&ReachPage { basin: &basin, now_ms, row: reach.row(now_ms), settings, recent })
+        html(&ReachPage { basin: &basin, now_ms, row: reach.row(), settings, recent })
     };
     let name = format!("{} page", reach.place.reach);
     sharing.answer(&name, (reach.version(), this_second()), page).await

@@ -1,6 +1,7 @@
 //! The files that a relay opens, and what it serves of them.
 
 use std::fs;
+use std::time::Duration;
 
 use axum::body::{Body, to_bytes};
 use axum::http::Request;
@@ -10,7 +11,7 @@ use tower::ServiceExt;
 
 use super::*;
 use crate::alerts::saved;
-use crate::{Residents, ResidentsError};
+use crate::{AlertMemory, Residents, ResidentsError};
 
 impl Relay {
     fn file(&self) -> std::path::PathBuf {
@@ -156,4 +157,42 @@ fn a_slow_clock_that_no_witness_corrects_dates_nothing_before_the_last_renewal()
     last.document.heading.sent_ms = relay.archive.present_ms() + 6_000_000;
     let now_ms = crate::alerts::time_ms(&relay.archive, Some(&last), 5000);
     assert_eq!(now_ms, last.heading().sent_ms + 5000);
+}
+
+async fn until(mut holds: impl FnMut() -> bool) {
+    let wait = async {
+        while !holds() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(600), wait).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_that_cannot_be_saved_outlasts_a_reload_and_is_saved_later() {
+    let relay = Relay::steady(20);
+    let dir = relay.dir.path().join("not yet there");
+    let memory = AlertMemory::new(&dir);
+    let open = || {
+        Residents::new(Config::parse(EXAMPLE).unwrap(), "a:1", &memory, vec![relay.archive.clone()])
+    };
+    relay.archive.record(&[(relay.archive.open_epoch(), signed(MAJOR_MM))]).unwrap();
+    let first = open();
+    let given = first.basin.reaches[&ReachId(7)].given.subscribe();
+    tokio::select! {
+        () = first.watch() => {}
+        () = until(|| !given.borrow().alerts.is_empty()) => {}
+    }
+    let reloaded = open();
+    assert!(get(&reloaded, "/alerts.atom", 200).await.contains(MAJOR));
+    let mend = async {
+        tokio::time::sleep(Duration::from_secs(20)).await;
+        fs::create_dir(&dir).unwrap();
+        until(|| dir.join("alerts-r07.json").exists()).await;
+    };
+    tokio::select! {
+        () = reloaded.watch() => {}
+        () = mend => {}
+    }
+    assert!(fs::read_to_string(dir.join("alerts-r07.json")).unwrap().contains(MAJOR));
 }

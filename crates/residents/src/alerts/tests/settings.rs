@@ -172,3 +172,27 @@ fn a_stage_that_is_lowered_does_not_say_that_the_river_has_fallen() {
     assert_eq!(consumer.poll(&mut relay, 20), [MAJOR]);
     assert!(consumer.messages.values().all(|it| !it.contains("fallen")));
 }
+
+#[test]
+fn a_reach_that_has_lost_its_stages_keeps_its_warning_and_gets_no_all_clear() {
+    let (mut relay, mut consumer) = (Relay::steady(20), Consumer::default());
+    consumer.poll(&mut relay, 19);
+    relay.restart(&EXAMPLE.replace("r07", "r08"), 20);
+    for minute in 20..250 {
+        relay.learn(minute..minute + 1, if minute < 150 { MAJOR_MM } else { 4500 });
+        assert_eq!(consumer.poll(&mut relay, minute).len(), usize::from(minute <= 230), "{minute}");
+    }
+    assert!(consumer.messages.values().all(|it| !it.contains("AllClear")));
+}
+
+#[test]
+fn a_stage_that_is_lowered_to_just_above_the_river_raises_no_alert_by_an_earlier_crest() {
+    let (mut relay, mut consumer) = (Relay::steady(10), Consumer::default());
+    relay.learn(10..11, 2950);
+    relay.learn(11..13, 2800);
+    consumer.poll(&mut relay, 12);
+    relay.restart(&EXAMPLE.replace("= 3000", "= 2850"), 13);
+    assert_eq!(consumer.poll(&mut relay, 13), NONE);
+    relay.learn(13..15, 2850);
+    assert_eq!(consumer.poll(&mut relay, 14), ["Mill Bridge: Flood watch"]);
+}
