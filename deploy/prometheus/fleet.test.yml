@@ -161,3 +161,19 @@ tests:
         exp_alerts:
           - exp_labels: { job: basin-dam, instance: d, severity: page }
             exp_annotations: { summary: "The dam d does not answer." }
+
+  - name: few stations heard means under three quarters, in a reach of any size
+    interval: 1m
+    input_series:
+      - { series: 'basin_stations_heard{job="basin-witness",instance="w1",reach="r01"}', values: "4x5" }
+      - { series: 'basin_stations{job="basin-witness",instance="w1",reach="r01",state="ok"}', values: "4x5" }
+      - { series: 'basin_stations_heard{job="basin-witness",instance="w1",reach="r02"}', values: "23x5" }
+      - { series: 'basin_stations{job="basin-witness",instance="w1",reach="r02",state="ok"}', values: "30x5" }
+      - { series: 'basin_stations_heard{job="basin-witness",instance="w1",reach="r03"}', values: "22x5" }
+      - { series: 'basin_stations{job="basin-witness",instance="w1",reach="r03",state="ok"}', values: "30x5" }
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: BasinFewStationsHeard
+        exp_alerts:
+          - exp_labels: { reach: r03, severity: ticket }
+            exp_annotations: { summary: "r03 hears 22 stations: over half its margin is spent." }

@@ -1,8 +1,10 @@
 //! Steps that change the witnesses, with newcomers that fail and records that are late (O4, O5).
 
-use basin_adversary::sim::Plan;
+use basin_adversary::sim::{Disk, Loss, Plan};
 use basin_protocol::Ledger;
+use basin_protocol::health::HealthReport;
 use basin_protocol::orders::Wait;
+use basin_protocol::statement::decode;
 use basin_reading::Page;
 
 use super::*;
@@ -80,4 +82,80 @@ fn o5_a_newcomer_that_flaps_costs_no_epoch() {
         assert_eq!(world.latencies(first..world.epoch()).missed, 0);
         world.assert_promises_kept();
     }
+}
+
+fn says_that_it_votes(world: &mut World, witness: NodeId) -> bool {
+    world.give_vitals(witness);
+    let report = world.node(witness).status().unwrap().health.unwrap();
+    decode::<Signed<HealthReport>>(&report).unwrap().statement.votes
+}
+
+#[test]
+fn o5_a_newcomer_waits_for_a_right_clock_and_then_replaces_a_dead_witness() {
+    for offset_ms in [-3_600_000, -4000, -600, 600, 2000, 3_600_000] {
+        let mut world = World::signing(Plan::of(5, 4));
+        world.switch_off(A);
+        world.run_epochs(3);
+        let (first, steps) = (world.epoch(), replacing_a(&mut world));
+        world.set_clock(NEWCOMER, offset_ms);
+        world.restart_after(NEWCOMER, Loss::Reinstalled, Disk::default());
+        send(&mut world, steps);
+        world.run_epochs(6);
+        assert_eq!(
+            world.steps()[0],
+            StepState::Waiting(Wait::Newcomer("w5".into())),
+            "{offset_ms}"
+        );
+        world.set_clock(NEWCOMER, 0);
+        see_through(&mut world, 2 * MINUTE_MS);
+        assert_eq!(world.latencies(first..world.epoch()).missed, 0, "{offset_ms}");
+    }
+}
+
+#[test]
+fn o5_a_newcomer_that_has_rebooted_without_a_clock_is_still_new() {
+    let mut world = World::signing(Plan::of(5, 4));
+    world.switch_off(A);
+    let steps = replacing_a(&mut world);
+    world.run_epochs(3);
+    world.crash(NEWCOMER);
+    world.set_clock(NEWCOMER, -3_600_000);
+    world.start(NEWCOMER);
+    world.run_epochs(1);
+    world.set_clock(NEWCOMER, 0);
+    world.run_epochs(3);
+    send(&mut world, steps);
+    see_through(&mut world, MINUTE_MS);
+}
+
+#[test]
+fn a_witness_whose_clock_is_off_says_so_and_makes_no_other_doubt_its_own() {
+    for offset_ms in [-60_000, -12_000, -1000, 1000, 7000] {
+        let mut world = World::signing(Plan::of(5, 4));
+        for (offset_ms, is_right) in [(offset_ms, false), (0, true)] {
+            world.crash(A);
+            world.set_clock(A, offset_ms);
+            world.start(A);
+            world.run_epochs(6);
+            assert_eq!(says_that_it_votes(&mut world, A), is_right, "{offset_ms}");
+            assert_eq!(world.warns(A, "clock is too far"), !is_right);
+            assert!(says_that_it_votes(&mut world, B));
+        }
+    }
+}
+
+#[test]
+fn o5_a_second_witness_moves_only_once_the_first_has_arrived() {
+    let mut world = World::signing(Plan::of(5, 4));
+    let moves = [A, B].map(|id| {
+        let (member, peer) = (world.node(id).member.key, format!("new-{id}:1"));
+        Change::Readdress { member, http: peer.clone(), peer }
+    });
+    send(&mut world, moves.map(Step::from).into());
+    world.run_epochs(12);
+    assert_eq!(world.steps()[1], StepState::Waiting(Wait::Witnesses(vec!["w1".into()])));
+    assert!(!says_that_it_votes(&mut world, A) && world.warns(A, "its new address"));
+    world.restart(A);
+    see_through(&mut world, MINUTE_MS);
+    assert!(says_that_it_votes(&mut world, A));
 }

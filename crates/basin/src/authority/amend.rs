@@ -14,6 +14,7 @@ use super::hearsay::{Answer, Hearsay};
 use super::newcomers::start;
 use super::office::{Office, OfficeArgs};
 use super::request::{Action, Request};
+use super::sheet;
 use crate::init::Tolerance;
 use crate::system::note;
 
@@ -36,18 +37,18 @@ pub struct NewSettings {
 }
 
 impl NewSettings {
-    pub(super) fn requests(&self, reach: Option<ReachId>) -> Vec<Request> {
+    pub(super) fn requests(&self, reach: Option<ReachId>) -> Result<Vec<Request>> {
         let changes = [
             self.delta_ms.map(Change::DeltaMs),
             self.tolerance_mm.map(|it| Change::ToleranceMm(it.0)),
             self.new_authority.map(Change::Authority),
-            self.wire_version.map(Change::WireVersion),
+            self.wire_version.map(sheet::wire_version).transpose()?,
         ];
-        changes
+        Ok(changes
             .into_iter()
             .flatten()
             .map(|it| Request { reach, ..Action::Set(it).into() })
-            .collect()
+            .collect())
     }
 }
 
@@ -76,10 +77,9 @@ pub struct MoveArgs {
 pub async fn set(args: SetArgs) -> Result<()> {
     let office = Office::open(&args.office)?;
     let reaches = args.reach.map_or_else(|| office.plan.reaches(), |reach| vec![reach]);
+    let requests = args.settings.requests(args.reach)?;
     let (_locks, mut couriers) = office.couriers(&reaches).await?;
-    office
-        .carry_out(&mut couriers, office.route(&args.settings.requests(args.reach)).await?)
-        .await?;
+    office.carry_out(&mut couriers, office.route(&requests).await?).await?;
     if let Some(new) = args.settings.new_authority {
         advise_on_keys(&office, new);
     }

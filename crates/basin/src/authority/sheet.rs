@@ -221,7 +221,7 @@ fn setting(name: &str, value: &str) -> Result<Change> {
 }
 
 /// An order for any other version would wait for ever, and every later plan would repeat it.
-fn wire_version(version: u32) -> Result<Change> {
+pub fn wire_version(version: u32) -> Result<Change> {
     let spoken = u32::from(Versions::SPOKEN.newest);
     ensure!(
         (spoken..=spoken + 1).contains(&version),

@@ -155,7 +155,7 @@ impl Command {
                     ..Action::RemoveWitness(outgoing).into()
                 }])
             }
-            Self::Set { signing, settings } => signing.sign(&settings.requests(None)),
+            Self::Set { signing, settings } => signing.sign(&settings.requests(None)?),
             Self::Move { signing, name, peer, http } => {
                 let (http, peer) = (http.as_ref().unwrap_or(&peer).to_string(), peer.to_string());
                 signing.sign(&[Action::Move { name, peer, http }.into()])

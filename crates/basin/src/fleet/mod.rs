@@ -4,8 +4,9 @@
 //! decided alone, and [`words`] explains it. [`terminal`] and [`page`] show it, and [`restart`] acts on it.
 
 mod ask;
-mod charters;
+pub mod charters;
 mod page;
+mod quorum;
 pub mod restart;
 mod terminal;
 #[cfg(test)]

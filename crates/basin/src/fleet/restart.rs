@@ -10,8 +10,8 @@ use basin_reading::{Epoch, Roster};
 use tokio::time::{Instant, sleep};
 
 use super::charters::Found;
-use super::view::{ReachView, SAFE_MARGIN};
-use super::{survey, words};
+use super::view::{ReachView, SAFE_MARGIN, WitnessView};
+use super::{quorum, survey, words};
 use crate::system::{now_ms, say};
 
 /// `EX_TEMPFAIL` of `sysexits.h`, so that a script can tell "ask again" from a mistake.
@@ -80,14 +80,22 @@ pub(super) fn next_turn(roster: &Roster, name: &str, open: Epoch) -> Epoch {
 /// after the question.
 async fn objections(reaches: &mut [Rosters], names: &[String], keep: Option<u8>) -> Vec<String> {
     let asked = |it: &Rosters| (it.charter().reach.to_string(), it.schedule().epoch_at(now_ms()));
-    let asked_in = std::collections::BTreeMap::from_iter(reaches.iter().map(asked));
+    let mut asked_in = std::collections::BTreeMap::from_iter(reaches.iter().map(asked));
+    // The clock here may be slow.
+    for view in survey(reaches).await {
+        asked_in.entry(view.reach).and_modify(|it| *it = view.epoch.unwrap_or(0).max(*it));
+    }
     let period_ms = reaches.iter().map(|it| it.schedule().period_ms).max().unwrap_or(0);
     let (period, began) = (Duration::from_millis(period_ms), Instant::now());
     loop {
         sleep(period / 4).await;
-        let views = survey(reaches).await;
+        let mut views = survey(reaches).await;
         let is_old = |view: &ReachView| view.epoch.is_some_and(|it| it <= asked_in[&view.reach]);
-        if !views.iter().any(is_old) || began.elapsed() > 3 * period {
+        let mut awaits_a_report = views.iter().any(is_old);
+        for view in &mut views {
+            awaits_a_report |= discount_old_reports(view, names, asked_in[&view.reach]);
+        }
+        if !awaits_a_report || began.elapsed() > 3 * period {
             let of_reach = |view: &ReachView| {
                 let old = is_old(view).then(|| "its witnesses give no new report".to_owned());
                 Some(format!("{}: {}", view.reach, old.or_else(|| objection(view, names, keep))?))
@@ -95,6 +103,20 @@ async fn objections(reaches: &mut [Rosters], names: &[String], keep: Option<u8>)
             return views.iter().filter_map(of_reach).collect();
         }
     }
+}
+
+/// A witness that is to stay counts only by a report of its own from after the question, since one
+/// whose disk hangs goes on serving its last. Returns whether any lacks that.
+pub(super) fn discount_old_reports(
+    view: &mut ReachView,
+    names: &[String],
+    asked_in: Epoch,
+) -> bool {
+    let is_old =
+        |it: &WitnessView| it.is_sound && it.epoch <= Some(asked_in) && !names.contains(&it.name);
+    let has_any = view.witnesses.iter().any(is_old);
+    view.witnesses.iter_mut().filter(|it| is_old(it)).for_each(|it| it.is_sound = false);
+    has_any
 }
 
 pub(super) fn objection(view: &ReachView, names: &[String], keep: Option<u8>) -> Option<String> {
@@ -108,7 +130,8 @@ pub(super) fn objection(view: &ReachView, names: &[String], keep: Option<u8>) ->
         view.witnesses.iter().any(|it| names.contains(&it.name) && !it.is_unheard);
     let stations = view.stations.iter().filter(|it| !names.contains(&it.name));
     let stations = stations.filter(|it| it.state == State::Ok && it.is_current).count();
-    let witnesses = view.witnesses.iter().filter(|it| it.up && !names.contains(&it.name)).count();
+    let staying = view.witnesses.iter().filter(|it| it.is_sound && !names.contains(&it.name));
+    let witnesses = staying.clone().count() - quorum::cut_off(staying).len();
     let margin_of = |stations: usize| stations as i64 - view.stations_needed as i64;
     let most = margin_of(view.stations.len() - 1);
     let (margin, keep) = (margin_of(stations), keep.map_or(most.clamp(0, SAFE_MARGIN), i64::from));
@@ -121,7 +144,7 @@ pub(super) fn objection(view: &ReachView, names: &[String], keep: Option<u8>) ->
     } else if witnesses < view.witnesses_needed {
         Some(format!("it needs {} witnesses, and would have {witnesses}", view.witnesses_needed))
     } else {
-        (takes_a_station && margin < keep)
+        (margin < keep)
             .then(|| format!("its margin would be {margin}, and must stay at {keep} or more"))
     }
 }

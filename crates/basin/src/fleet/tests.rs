@@ -212,3 +212,56 @@ fn no_two_members_share_a_turn_to_restart() {
     let turns = roster.members().map(|it| restart::next_turn(&roster, &it.name, EPOCH));
     assert_eq!(BTreeSet::from_iter(turns), (EPOCH + 4..).step_by(4).take(34).collect());
 }
+
+fn may_restart(view: &ReachView, name: &str) -> bool {
+    restart::objection(view, &[name.into()], None).is_none()
+}
+
+#[test]
+fn two_witnesses_without_a_link_are_not_both_counted() {
+    let deaf_to = |seat| {
+        let witnesses = Seats::all(4).without(Seats::from_iter([seat]));
+        Ok(HealthReport { witnesses, ..report(0) })
+    };
+    for third in [deaf_to(0), Ok(report(0))] {
+        let cut = view([deaf_to(2), Ok(report(0)), third, Ok(report(0))]);
+        assert_eq!((cut.witnesses_up, cut.is_safe()), (3, false));
+        let answers = ["s11", "s12", "s13", "s14"].map(|it| may_restart(&cut, it));
+        assert_eq!(answers, [true, false, true, false]);
+    }
+    assert!(beside(deaf_to(3), 0, report(0)).witnesses[3].up, "one word puts no other out");
+}
+
+#[test]
+fn a_witness_in_another_epoch_or_without_usable_reports_is_not_up() {
+    let dated = |time_ms| HealthReport { time_ms, ..report(0) };
+    let unusable =
+        HealthReport { stations: vec![station(Cause::Unusable, 0, ""); 30], ..report(0) };
+    for odd in [dated(NOW_MS - 12_000), dated(NOW_MS + 12_000), unusable] {
+        let view = beside(Ok(odd), 0, report(0));
+        assert!(!view.is_safe() && !may_restart(&view, "s12") && may_restart(&view, "s11"));
+    }
+}
+
+#[test]
+fn a_report_from_before_the_question_allows_no_restart() {
+    let mut view = beside(Ok(HealthReport { time_ms: NOW_MS - 5000, ..report(0) }), 0, report(0));
+    assert!(!restart::discount_old_reports(&mut view, &["s11".into()], EPOCH - 1));
+    assert!(restart::discount_old_reports(&mut view, &["s12".into()], EPOCH - 1));
+    assert!(!may_restart(&view, "s12"));
+}
+
+#[test]
+fn a_witness_is_not_restarted_at_a_thin_margin() {
+    assert_eq!([11, 12].map(|out| may_restart(&agreed(report(out)), "s11")), [true, false]);
+}
+
+#[test]
+fn a_reach_is_not_good_with_one_witness_of_seven_down_and_a_vacant_seat_is_called_so() {
+    let one_down = beside(Err(Absence::NotServed), 0, report(0));
+    let mut view = ReachView { witnesses_needed: 2, ..one_down };
+    assert_eq!(view.condition(), "needs work");
+    (view.stations[0].state, view.stations[0].is_vacant) =
+        (basin_protocol::health::State::Offline, true);
+    assert_eq!(view.out(), "1 vacant");
+}

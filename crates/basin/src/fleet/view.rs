@@ -13,7 +13,7 @@ use basin_reading::{Epoch, Member, NodeKey};
 use serde::{Serialize, Serializer};
 
 use super::ask::{Absence, Answer};
-use super::words;
+use super::{quorum, words};
 use crate::authority::pending;
 
 /// The least margin that passes `--check`.
@@ -54,6 +54,8 @@ pub struct StationView {
     /// Whether it has reported in the very epoch that the view is of.
     #[serde(skip)]
     pub is_current: bool,
+    #[serde(skip)]
+    pub is_vacant: bool,
 }
 
 fn state_name<S: Serializer>(state: &State, serializer: S) -> Result<S::Ok, S::Error> {
@@ -71,6 +73,15 @@ pub struct WitnessView {
     /// Whether the other witnesses have lost it.
     #[serde(skip)]
     pub is_unheard: bool,
+    /// Whether it would be up, but for links to single witnesses.
+    #[serde(skip)]
+    pub is_sound: bool,
+    /// The other witnesses that it does not hear.
+    #[serde(skip)]
+    pub deaf_to: Vec<String>,
+    /// The epoch of its own report.
+    #[serde(skip)]
+    pub epoch: Option<Epoch>,
 }
 
 #[derive(Debug, Serialize)]
@@ -103,6 +114,21 @@ impl<'a> Juror<'a> {
 
     fn stations_heard(self) -> usize {
         self.report.stations.len() - self.report.count(State::Offline)
+    }
+
+    /// Reports that miss their epochs at this witness are of no use to it.
+    fn hears_enough(self) -> bool {
+        let unusable = self.report.stations.iter().filter(|it| it.cause == Cause::Unusable).count();
+        self.stations_heard() - unusable >= self.roster.quorum().honest_alone()
+    }
+
+    fn epoch(self) -> Epoch {
+        self.roster.schedule.epoch_at(self.report.time_ms)
+    }
+
+    fn is_deaf_to(self, witness: &NodeKey) -> bool {
+        let seat = self.roster.witness_seat(witness).filter(|_| self.key != *witness);
+        seat.is_some_and(|it| !self.report.witnesses.contains(it))
     }
 }
 
@@ -159,30 +185,43 @@ impl<'a> Jury<'a> {
             version: self.common(|it| Some(&word(it)?.vitals.version)).map(|it| it.to_string()),
             says,
             is_current: self.verdict(is_current) == Some(true),
+            is_vacant: key.is_vacant(),
         }
     }
 
     fn witness(&self, Member { name, key, .. }: &Member, answer: Option<&Answer>) -> WitnessView {
-        let hears = |it: Juror| {
-            let seat = it.roster.witness_seat(key).filter(|_| it.key != *key)?;
-            Some(it.report.witnesses.contains(seat))
-        };
-        let deaf = self.jurors.iter().filter(|it| hears(**it) == Some(false)).count();
+        let deaf = self.jurors.iter().filter(|it| it.is_deaf_to(key)).count();
         let is_unheard = deaf >= self.roster.witness_quorum().one_honest();
-        let hears_enough = |it: Juror| it.stations_heard() >= self.roster.quorum().honest_alone();
-        let lacks_stations = !self.jurors.iter().any(|it| it.key == *key && hears_enough(*it))
-            && self.verdict(|it| Some(hears_enough(it))) == Some(true);
+        let own = self.jurors.iter().copied().find(|it| it.key == *key);
+        let lacks_stations = !own.is_some_and(Juror::hears_enough)
+            && self.verdict(|it| Some(it.hears_enough())) == Some(true);
+        // Reports are made in the middle of an epoch, so the answers may straddle that.
+        let epoch = own.map(Juror::epoch);
+        let is_out_of_step = epoch
+            .zip(self.verdict(|it| Some(it.epoch())))
+            .is_some_and(|(own, usual)| own.abs_diff(usual) > 1);
+        let unheard = self
+            .roster
+            .witnesses
+            .iter()
+            .filter(|it| own.is_some_and(|own| own.is_deaf_to(&it.key)));
         let answer = answer.map_or(Err(&Absence::Starting), Result::as_ref);
         let fault = match answer {
             Err(absence) => Some(words::absence(absence)),
             Ok(_) if is_unheard => Some("answers, but the other witnesses do not hear it".into()),
             Ok(report) if !report.votes => Some("may not vote now: `basin status` says why".into()),
+            Ok(_) if is_out_of_step => Some(
+                "is in another epoch than the others: it is stuck, or its clock is wrong".into(),
+            ),
             Ok(_) if lacks_stations => Some("hears too few of the stations".into()),
             Ok(_) => None,
         };
         WitnessView {
             name: name.clone(),
             up: fault.is_none(),
+            is_sound: fault.is_none(),
+            deaf_to: unheard.map(|it| it.name.clone()).collect(),
+            epoch,
             why: fault.unwrap_or_else(|| "votes".into()),
             says: answer.ok().map(|report| report.vitals.clone()),
             answers: !matches!(answer, Err(Absence::Silent(_))),
@@ -237,10 +276,15 @@ impl ReachView {
             view
         }));
         let witnesses = roster.witnesses.iter().map(|it| jury.witness(it, answers.get(&it.key)));
-        let witnesses = Vec::from_iter(witnesses);
+        let mut witnesses = Vec::from_iter(witnesses);
+        for (name, others) in quorum::cut_off(witnesses.iter().filter(|it| it.is_sound)) {
+            for witness in witnesses.iter_mut().filter(|it| it.name == name) {
+                (witness.up, witness.why) =
+                    (false, format!("has no working link with {}", words::list(&others)));
+            }
+        }
         let ok = stations.iter().filter(|it| it.state == State::Ok).count();
-        let epoch_of = |it: Juror| roster.schedule.epoch_at(it.report.time_ms);
-        let signs = |it: Juror| it.report.signed >= Some(epoch_of(it).saturating_sub(1));
+        let signs = |it: Juror| it.report.signed >= Some(it.epoch().saturating_sub(1));
         let sharings = jury.verdict(|it| Some(Reverse(it.report.keys.sharings.len())));
         let mut view = Self {
             reach: roster.reach.to_string(),
@@ -253,7 +297,7 @@ impl ReachView {
             spread: jury.spread(),
             pending_orders: pending::of_reports(rosters, jury.jurors.iter().map(|it| it.report)),
             unerased_sharings: sharings.map_or(0, |it| it.0.saturating_sub(1)),
-            epoch: jury.verdict(|it| Some(epoch_of(it))),
+            epoch: jury.verdict(|it| Some(it.epoch())),
             changing: rosters.newest().generation > roster.generation
                 || jury.verdict(|it| Some(!it.report.keys.is_resharing)) == Some(false),
             witnesses,

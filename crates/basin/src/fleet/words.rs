@@ -5,6 +5,7 @@ use std::fmt::Display;
 
 use basin_archive::DiskSpace;
 use basin_protocol::health::{Cause, State, Text, Vitals};
+use basin_protocol::report::NEWEST_REPORTED;
 
 use super::ask::Absence;
 use super::view::{ReachView, SpreadView, StationView};
@@ -95,8 +96,12 @@ pub fn notes(view: &ReachView, has_key: bool, is_confirmed: bool) -> Vec<String>
     notes.extend(warnings.into_iter().map(warning));
     notes.extend_from_slice(&view.pending_orders);
     if view.unerased_sharings > 0 {
+        // A report lists no more than that.
+        let more = if view.unerased_sharings >= NEWEST_REPORTED { " or more" } else { "" };
         let count = view.unerased_sharings;
-        notes.push(format!("old sharings not yet erased: {count}. If that lasts, order `retire`"));
+        notes.push(format!(
+            "old sharings not yet erased: {count}{more}. If that lasts, order `retire`"
+        ));
     }
     notes
 }
@@ -161,7 +166,7 @@ pub fn witness_faults(views: &[ReachView]) -> Vec<String> {
 /// How many stations say that they run each version, the commonest first.
 pub fn versions(views: &[ReachView]) -> String {
     let mut counts = BTreeMap::new();
-    for station in views.iter().flat_map(|it| &it.stations) {
+    for station in views.iter().flat_map(|it| &it.stations).filter(|it| !it.is_vacant) {
         *counts.entry(&station.version).or_insert(0) += 1;
     }
     let mut counts = Vec::from_iter(counts);
@@ -235,7 +240,12 @@ impl ReachView {
             false if self.epoch.is_none() => "unknown",
             false => "not signing",
             true if !self.is_safe() => "at risk",
-            true if self.notes.is_empty() && self.out().is_empty() => "good",
+            true if self.notes.is_empty()
+                && self.out().is_empty()
+                && self.witnesses_up == self.witnesses.len() =>
+            {
+                "good"
+            }
             true => "needs work",
         }
     }
@@ -243,8 +253,11 @@ impl ReachView {
     /// Such as "8 offline, 6 no-gauge".
     pub fn out(&self) -> String {
         let faults = State::ALL.into_iter().rev().filter(|it| *it != State::Ok);
-        let present = faults.filter(|it| self.epoch.is_some() && self.count(*it) > 0);
-        Vec::from_iter(present.map(|it| format!("{} {}", self.count(it), it.name()))).join(", ")
+        let word_for = |it: &StationView| if it.is_vacant { "vacant" } else { it.state.name() };
+        let count = |word| (self.stations.iter().filter(|it| word_for(it) == word).count(), word);
+        let counts = faults.map(State::name).chain(["vacant"]).map(count);
+        let present = counts.filter(|(count, _)| self.epoch.is_some() && *count > 0);
+        Vec::from_iter(present.map(|(count, word)| format!("{count} {word}"))).join(", ")
     }
 
     pub fn margin_text(&self) -> String {

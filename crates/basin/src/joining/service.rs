@@ -10,12 +10,15 @@ use std::{env, thread};
 use anyhow::{Context, Result, ensure};
 use basin_cluster::{Role, Running};
 use basin_node::StationConfig;
+use basin_node::config::read_toml;
 
 use super::sandbox::{self, NODES};
 use crate::system::{note, run_program};
 
 /// A process that cannot have its port or its files has ended by then.
 const FIRST_MOMENTS: Duration = Duration::from_secs(1);
+/// A process waits so long for another to let go of its data.
+const LOCK_WAIT: Duration = Duration::from_secs(2);
 
 pub struct Service<'a> {
     role: Role,
@@ -83,19 +86,28 @@ impl<'a> Service<'a> {
         Ok(log)
     }
 
+    fn data_dir(&self) -> Result<PathBuf> {
+        let config: toml::Table = read_toml(&self.config())?;
+        Ok(self
+            .dir
+            .join(config.get("data_dir").and_then(|it| it.as_str()).context("no `data_dir`")?))
+    }
+
     fn by_itself(&self) -> Result<String> {
         let (config, pid_file, log) =
             (self.config().canonicalize()?, self.dir.join("pid"), self.dir.join("log"));
         if let Some(running) = Running::by_files(self.name, &pid_file, &config) {
             return running.reload().map(|()| log.display().to_string());
         }
+        // A copy that runs without the pid file holds the data, and the new one gives up on that.
+        let is_in_use = File::open(self.data_dir()?).is_ok_and(|it| it.try_lock().is_err());
         let output = File::options().create(true).append(true).open(&log)?;
         let mut command = Command::new(env::current_exe()?);
         command.arg(self.role.to_string()).arg(config).process_group(0);
         let mut child =
             command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output).spawn()?;
         fs::write(pid_file, format!("{}\n", child.id()))?;
-        thread::sleep(FIRST_MOMENTS);
+        thread::sleep(FIRST_MOMENTS + if is_in_use { LOCK_WAIT } else { Duration::ZERO });
         ensure!(
             child.try_wait()?.is_none(),
             "{} has stopped at once: {}",

@@ -149,6 +149,10 @@ impl Args {
 
     /// A name that a roster has had belongs to that identity.
     fn provide_identity(&self, path: &Path, reaches: &[(&Reach, Register)]) -> Result<NodeKey> {
+        // A run that was killed as it made the file has shown that identity to nobody.
+        if fs::metadata(path).is_ok_and(|it| it.is_file() && it.len() == 0) {
+            fs::remove_file(path)?;
+        }
         let held = path.exists().then(|| load_identity(path)).transpose()?.map(|it| it.key());
         for (_, register) in reaches {
             ensure!(

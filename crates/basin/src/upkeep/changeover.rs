@@ -3,7 +3,8 @@
 //! Each reach enacts its own date, but a witness is one process for all its reaches. So it waits for
 //! the last of their dates, and its stations wait for it: a reach that is slow to get ready stops no
 //! other. What the witnesses say that they speak is not signed, and only chooses the moment. No node
-//! changes without a roster in force that orders it.
+//! changes without a roster in force that orders it, but for a station that has never had a key: a
+//! reach that is chartered after the change has no such roster.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -30,7 +31,7 @@ const QUESTIONS_PER_EPOCH: u32 = 5;
 pub async fn wait(role: Role, client: &Client, upkeep: &Upkeep) {
     tokio::select! {
         () = last_date(upkeep), if role != Role::Station => {}
-        () = witnesses_change(client, upkeep) => {}
+        () = witnesses_change(role, client, upkeep) => {}
     }
 }
 
@@ -64,7 +65,7 @@ async fn last_date(upkeep: &Upkeep) {
     }
 }
 
-async fn witnesses_change(client: &Client, upkeep: &Upkeep) {
+async fn witnesses_change(role: Role, client: &Client, upkeep: &Upkeep) {
     loop {
         upkeep.next_program().await;
         let (reaches, mut changed) = (upkeep.reaches(), BTreeMap::new());
@@ -78,7 +79,11 @@ async fn witnesses_change(client: &Client, upkeep: &Upkeep) {
                 None => has_an_honest_witness_changed(&roster).await,
             };
             changed.insert(witnesses, has_changed);
-            if has_changed && is_ordered(client, reach).await && upkeep.next_version().is_some() {
+            let is_a_founder = role == Role::Station && reach.archive.earliest_epoch().is_none();
+            if has_changed
+                && (is_a_founder || is_ordered(client, reach).await)
+                && upkeep.next_version().is_some()
+            {
                 return;
             }
         }

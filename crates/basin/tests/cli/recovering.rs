@@ -104,7 +104,20 @@ fn o14_a_witness_that_is_reinstalled_beside_a_dead_one_needs_no_newcomer() {
     let _w2 = start(&rig, "w2");
     rig.ok("recover b --out w1 --yes");
     rig.reading_after("relay1", before + 4);
-    rig.ok("swap b --out w1 --in w5");
+    let swap = rig.basin("swap b --out w1 --in w5").output().unwrap();
+    assert!(String::from_utf8_lossy(&swap.stderr).contains("w1 is no longer needed"), "{swap:?}");
+    succeeded(swap);
+}
+
+#[test]
+fn the_pack_of_a_recoverys_newcomer_keeps_the_lost_witness_stopped() {
+    let rig = Rig::init("--reaches 1 --stations 3 --witnesses 2 --relays 0");
+    let layout = basin_cluster::Layout::open(&rig.path("b")).unwrap();
+    basin_cluster::pack_newcomer(&layout, "w2").unwrap();
+    basin_cluster::mark_as_lost(&layout, "w2", &["w1".into()]).unwrap();
+    succeeded(rig.shell("cp -rn b/newcomers/w2/*.lost b"));
+    rig.ok("up b --detach");
+    assert_eq!(["w1", "w2"].map(|it| rig.is_running(it)), [false, true]);
 }
 
 fn start(rig: &Rig, name: &str) -> Stopped {
@@ -150,7 +163,9 @@ fn o12_a_recovery_moves_witnesses_and_sets_delta_and_leaves_other_groups_alone()
     destroy(&rig, "w1");
     let address = format!("127.0.0.1:{}", free_ports(1).unwrap());
     let recover = format!("recover b --out w1 --move w2={address} --yes --delta-ms");
+    let unmoved = rig.read("b/nodes/w2/config.toml");
     rig.refuses(&format!("{recover} 500"), &["the longest that fits"]);
+    assert_eq!(rig.read("b/nodes/w2/config.toml"), unmoved);
     let words = rig.ok(&format!("{recover} 70"));
     assert!(words.contains(&address) && words.contains("delta_ms to 70") && !words.contains("r02"));
     assert_eq!(rig.process("w2").http, address);

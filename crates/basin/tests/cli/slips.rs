@@ -35,12 +35,13 @@ fn two_witnesses_are_never_given_one_address() {
 #[test]
 fn a_setting_that_is_likely_in_other_units_is_questioned_before_it_is_signed() {
     let rig = Rig::init("--reaches 1 --stations 3");
-    let set = |options| {
+    let set = |options: String| {
         let order = format!(
             "order set o --charter b/charters/r01.toml --authority b/authority.key {options}"
         );
         String::from_utf8(rig.basin(&order).output().unwrap().stderr).unwrap()
     };
+    assert!(set("--wire-version 99".into()).contains("no version can be skipped"));
     for (option, slip, sound) in
         [("--delta-ms", 2, 100), ("--tolerance-mm", 8, 300), ("--tolerance-mm", 500_000, 2000)]
     {
@@ -73,6 +74,7 @@ fn a_public_half_that_the_shell_has_emptied_is_printed_again() {
 fn a_desk_or_a_site_without_a_charter_is_not_told_to_make_a_basin() {
     let rig = desk();
     let join = "join desk/basin.enrolment witness w1 --address localhost:1 --dir site --no-start";
+    rig.write("site/identity.key", "");
     rig.ok(join);
     for command in ["status", "fleet", "watch", "up"] {
         rig.refuses(&format!("{command} desk"), &["a desk's directory", "no charter yet"]);

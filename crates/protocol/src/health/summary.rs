@@ -19,7 +19,7 @@ pub struct HealthReport {
     pub time_ms: u64,
     /// The witness's own.
     pub vitals: Vitals,
-    /// Whether it may vote on the open epoch (C5).
+    /// Whether it may vote on the open epoch (C5), with the others' time and at its listed address.
     pub votes: bool,
     /// The newest epoch that it holds a signed reading of.
     pub signed: Option<Epoch>,

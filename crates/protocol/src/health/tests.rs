@@ -245,3 +245,14 @@ fn the_witnesses_know_of_each_fault_at_once_though_the_allowance_is_spent() {
         assert!(known.vitals.gauge_fault >= vitals(epoch).gauge_fault, "{epoch}");
     }
 }
+
+#[test]
+fn a_station_that_has_restarted_is_not_ok_until_it_has_told_of_its_share() {
+    let (mut scene, word) = (Scene::new(), Word { vitals: sound(), lacks_share: false });
+    scene.says(word.clone());
+    assert_eq!(scene.after(&[REPORTS, REPORTS]), Cause::Reporting);
+    scene.watch.on_restart(scene.reach.view(), station(0).key());
+    assert_eq!(scene.after(&[REPORTS]).state(), State::Late);
+    scene.says(word);
+    assert_eq!(scene.after(&[REPORTS]), Cause::Reporting);
+}

@@ -31,6 +31,8 @@ struct Seen {
     unchecked: BTreeMap<Epoch, (Report, u64)>,
     reported: VecDeque<Reported>,
     word: Option<Word>,
+    /// When it greeted after a start, if `word` is from before that.
+    restarted_ms: Option<u64>,
     /// Its state at the last judgement, and when that began.
     judged: Option<(State, u64)>,
 }
@@ -50,7 +52,14 @@ impl Watch {
     }
 
     pub fn on_word(&mut self, from: NodeKey, word: Word) {
-        self.0.entry(from).and_modify(|seen| seen.word = Some(word));
+        self.0.entry(from).and_modify(|seen| (seen.word, seen.restarted_ms) = (Some(word), None));
+    }
+
+    /// It may have lost its share, so its last word vouches for nothing.
+    pub fn on_restart(&mut self, view: View, from: NodeKey) {
+        if let Some(seen) = self.0.get_mut(&from).filter(|it| it.word.is_some()) {
+            seen.restarted_ms = Some(view.now.unix_ms);
+        }
     }
 
     pub fn on_report(&mut self, view: View, from: NodeKey, epoch: Epoch, report: Report) {
@@ -139,6 +148,7 @@ impl Watch {
                 Some(cause) => cause,
                 None if seen.word.as_ref().is_some_and(|it| it.lacks_share) => Cause::LostShare,
                 None if !confirmed.contains(&member.key) => Cause::Unconfirmed,
+                None if is_recent(view, seen.restarted_ms) => Cause::Unreported,
                 None => (flaw(view, &member.key).map(Cause::Flagged))
                     .or_else(|| seen.lateness(roster))
                     .unwrap_or(Cause::Reporting),

@@ -152,6 +152,7 @@ impl Node {
             let offered_bytes = self.known.log.meet(&self.known.rosters, from) * size_of::<Name>();
             self.rations.charge(self.now_ms, self.asker(from), offered_bytes);
             self.known.recovery.greeting.hurry(&from);
+            self.health.watch.on_restart(turn.view(&self.known), from);
             self.stir();
         }
         let log = &self.known.log;

@@ -2,6 +2,7 @@
 
 use basin_reading::{Epoch, Page};
 
+use super::fitness::{Fitness, Unfit};
 use super::{Node, Turn, status};
 use crate::consensus::Span;
 use crate::health::{HealthReport, Teller, Vitals, Watch};
@@ -14,6 +15,9 @@ use crate::wire::Message;
 pub(super) struct Health {
     pub teller: Teller,
     pub watch: Watch,
+    pub fitness: Fitness,
+    /// As of the newest report.
+    pub unfit: Option<Unfit>,
     last_reading: Option<Epoch>,
     /// A witness's newest signed report.
     pub signed: Option<bytes::Bytes>,
@@ -30,12 +34,13 @@ impl Node {
         let (view, keys) = (turn.view(&self.known), status::key_report(self));
         let (epoch, log) = (view.epoch(), &self.known.log);
         let roster = self.known.rosters.in_force(self.now_ms);
-        self.health.signed = None;
+        (self.health.signed, self.health.unfit) = (None, None);
         if let (Some(witness), Some(_)) = (&self.witness, roster.witness_seat(&self.known.me)) {
             let list =
                 log.list().filter(|_| keys.orders.steps.iter().any(StepState::is_pending)).cloned();
             let votes = view.has_come(epoch) && view.may_vote(Slots::Epochs(Span::one(epoch)));
-            let votes = votes || log.state().founding.is_none();
+            self.health.unfit = self.health.fitness.fault(view, roster);
+            let votes = (votes || log.state().founding.is_none()) && self.health.unfit.is_none();
             let mut recent = (epoch.saturating_sub(Page::EPOCHS)..=epoch).rev();
             let signed = recent.find(|it| turn.ledger.signed_mm(*it).is_some());
             let signed = signed.or(self.health.last_reading);

@@ -2,6 +2,7 @@
 
 use basin_reading::Epoch;
 
+use super::fitness::{clock_fault, hears_the_stations};
 use super::{Node, Turn, of_log};
 use crate::log::Post;
 use crate::orders::{BadList, List, Order, Ready};
@@ -81,25 +82,27 @@ impl Node {
         let roster = view.known.rosters.newest();
         let can_work = match &self.station {
             Some(station) => station.holder().has_posted_a_key(roster, &view.known.log),
-            None => can_vote(view) && (hears_the_stations(view) || are_stations_dark(view)),
+            None => {
+                can_vote(view)
+                    && (hears_the_stations(view, roster) || are_stations_dark(view))
+                    && !self.health.fitness.is_at_an_old_address(view, roster)
+            }
         };
         can_work && view.known.recovery.greeting.has_heard_witnesses(roster)
     }
 }
 
-/// A newcomer has no votes that it could have forgotten (C5).
+/// A newcomer has no votes that it could have forgotten (C5). But it raises the quorum, so its clock
+/// must do for the log. That of a seated witness is not asked for, or a dead one could not be replaced.
 fn can_vote(view: View) -> bool {
     let roster = view.known.rosters.newest();
     let next = Span::one(roster.from_epoch.max(view.epoch() + 1));
     let is_a_newcomer = roster.witness_seat(&view.known.me).is_none();
-    view.is_on_time(roster) && (is_a_newcomer || view.may_vote(Slots::Epochs(next)))
-}
-
-/// Stations dial a witness, so this shows that they can reach it.
-fn hears_the_stations(View { now, known, .. }: View) -> bool {
-    let roster = known.rosters.newest();
-    let heard = roster.stations.iter().filter(|it| known.clocks.hears(now, &it.key));
-    heard.count() >= roster.quorum().honest_alone()
+    let is_able = match is_a_newcomer {
+        true => clock_fault(view, roster).is_none(),
+        false => view.may_vote(Slots::Epochs(next)),
+    };
+    is_able && view.is_on_time(roster)
 }
 
 /// Then no reading is at stake, and a dead witness must still be replaceable. A greeting tells nothing

@@ -223,15 +223,19 @@ impl Recovery {
     fn date_the_loss(&mut self, at: Situation) {
         let (first_own, before) = (self.first_own_epoch(at), self.mark.clone());
         self.mark.forgotten_before = self.mark.forgotten_before.min(first_own);
-        if let (Standing::New { since_ms }, Some(first)) = (self.mark.standing, at.first_listing())
-        {
-            // A slow clock may have been set since this start.
-            let since_ms =
-                since_ms.saturating_add(at.started_ms().saturating_sub(at.started.unix_ms));
-            let is_new = since_ms < first.schedule.tick_ms(first.from_epoch);
-            self.mark.standing = if is_new { Standing::Marked } else { Standing::Reinstalled };
-            // The log may pass to its roster before that roster's date.
-            self.mark.log_before_ms = since_ms.saturating_sub(first.consensus_delta_ms);
+        if let Standing::New { since_ms } = self.mark.standing {
+            // A slow clock may have been set since this start. But the first start came no later than
+            // this one, whatever the clock showed then.
+            let step_ms = at.started_ms().saturating_sub(at.started.unix_ms);
+            let since_ms = since_ms.saturating_add(step_ms).min(at.started_ms());
+            if let Some(first) = at.first_listing() {
+                let is_new = since_ms < first.schedule.tick_ms(first.from_epoch);
+                self.mark.standing = if is_new { Standing::Marked } else { Standing::Reinstalled };
+                // The log may pass to its roster before that roster's date.
+                self.mark.log_before_ms = since_ms.saturating_sub(first.consensus_delta_ms);
+            } else if let Standing::New { since_ms: saved_ms } = &mut self.mark.standing {
+                *saved_ms = since_ms.min(*saved_ms);
+            }
         }
         let knows_the_rosters = self.is_vouched_for
             || self.awaited(at, at.rosters.newest(), |it| it.everything).is_empty();

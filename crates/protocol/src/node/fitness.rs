@@ -1,0 +1,92 @@
+//! Whether a witness does what a quorum needs of it, beyond being allowed to vote.
+//!
+//! Its word that it is ready (O5), its health report and so its metrics, `basin fleet` and
+//! `basin may-restart` all go by this.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use basin_reading::{NodeKey, Roster};
+
+use crate::view::View;
+
+/// Claims of the time can wait so long on a busy machine, however small Δ is.
+const QUEUEING_MS: u64 = 250;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Unfit {
+    ClockBehind,
+    ClockAhead,
+    /// A roster has moved it, and it still lives on links to its old address.
+    NotMoved,
+}
+
+impl fmt::Display for Unfit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::ClockBehind => "this witness's clock is too far behind the others': set it",
+            Self::ClockAhead => "this witness's clock is too far ahead of the others': set it",
+            Self::NotMoved => "the roster has moved this witness: restart it at its new address",
+        })
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Fitness {
+    /// When each peer's link last came up, by the monotonic clock.
+    connected_ms: BTreeMap<NodeKey, u64>,
+}
+
+impl Fitness {
+    pub fn on_connected(&mut self, view: View, peer: NodeKey) {
+        self.connected_ms.insert(peer, view.now.monotonic_ms);
+        self.connected_ms.retain(|key, _| view.known.peers.contains_key(key));
+    }
+
+    /// Why a quorum of this roster must not count on the witness.
+    pub fn fault(&self, view: View, roster: &Roster) -> Option<Unfit> {
+        clock_fault(view, roster)
+            .or(self.is_at_an_old_address(view, roster).then_some(Unfit::NotMoved))
+    }
+
+    /// Links outlive a move, until any hiccup ends them. From the move's date a station dials only
+    /// the new address, so only a link that has come up since shows that the witness is there.
+    pub fn is_at_an_old_address(&self, view: View, roster: &Roster) -> bool {
+        let View { now, known, .. } = view;
+        let listings =
+            known.rosters.since(0).iter().rev().filter(|it| it.generation <= roster.generation);
+        let listings = listings.map_while(|it| {
+            Some((&it.witnesses[usize::from(it.witness_seat(&known.me)?)].peer, it.from_epoch))
+        });
+        let mut pairs = listings.clone().zip(listings.skip(1));
+        let Some(((_, date), _)) = pairs.find(|(later, earlier)| later.0 != earlier.0) else {
+            return false;
+        };
+        let moved_ms = roster.schedule.tick_ms(date).saturating_sub(roster.settings.delta_ms);
+        let is_since = |ms: &&u64| {
+            now.unix_ms.saturating_sub(now.monotonic_ms.saturating_sub(**ms)) >= moved_ms
+        };
+        let links = roster.stations.iter().filter_map(|it| self.connected_ms.get(&it.key));
+        hears_the_stations(view, roster)
+            && links.filter(is_since).count() < roster.quorum().honest_alone()
+    }
+}
+
+/// The log's rounds go by the clock, and last 8Δ (C3). So a witness that is a few Δ from the others
+/// is never in their round for long enough. It takes an honest witness's clock to show that.
+pub(super) fn clock_fault(View { now, known, .. }: View, roster: &Roster) -> Option<Unfit> {
+    let others = roster.witnesses.iter().filter(|it| known.clocks.hears(now, &it.key));
+    let clocks_ms = others.filter_map(|it| known.clocks.shown_ms(now, &it.key));
+    let allowed_ms = QUEUEING_MS.max(2 * roster.settings.delta_ms);
+    let far_ms = clocks_ms.filter(|it| it.abs_diff(now.unix_ms) > allowed_ms);
+    let (later, earlier): (Vec<_>, Vec<_>) = far_ms.partition(|it| *it > now.unix_ms);
+    let findings = [(later, Unfit::ClockBehind), (earlier, Unfit::ClockAhead)];
+    let needed = roster.witness_quorum().one_honest();
+    findings.into_iter().find(|(clocks, _)| clocks.len() >= needed).map(|(_, fault)| fault)
+}
+
+/// Stations dial a witness, so this shows that they can reach it.
+pub(super) fn hears_the_stations(View { now, known, .. }: View, roster: &Roster) -> bool {
+    let heard = roster.stations.iter().filter(|it| known.clocks.hears(now, &it.key));
+    heard.count() >= roster.quorum().honest_alone()
+}

@@ -1,0 +1,13 @@
+# Bug 399: waiting founders never changed their wire format
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** A reach that was chartered after the change made no key.
+
+**Cause.** A node changed only on an order in its own reach's rosters.
+
+**Fix.** A station that has never had a key follows its witnesses, once so many have changed that one is honest.
+
+**Tests.** None in the repository yet.
+
+**Cost.** None.
