@@ -49,7 +49,11 @@ class SmallBasin(Basin):
 
     def roster(self, server: str) -> dict:
         """The first that this server gives. Until it is sure of the present, it may give none."""
-        return wait_for("a roster", lambda: get_json(self.url("/v1/reaches/r01/roster", server)))
+        asked = time.monotonic()
+        roster = wait_for("a roster", lambda: get_json(self.url("/v1/reaches/r01/roster", server)))
+        # Two epochs, and the 1.5 s for which a server asks the witnesses.
+        assert time.monotonic() - asked < 2 * self.plan.period_ms / 1000 + 1.5
+        return roster
 
     def first_reading(self, reach: str) -> dict:
         span = f"from={self.reach(reach).first_epoch}&to={self.latest(reach)['epoch']}"

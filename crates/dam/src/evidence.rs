@@ -18,6 +18,7 @@ const MAX_FILES_A_REACH: usize = 100;
 #[derive(Clone)]
 pub struct Evidence {
     dir: PathBuf,
+    conflicts: usize,
 }
 
 impl Evidence {
@@ -26,7 +27,7 @@ impl Evidence {
         fs::create_dir_all(dir)
             .and_then(|()| tempfile::tempfile_in(dir))
             .with_context(|| format!("cannot write in {}", dir.display()))?;
-        Ok(Self { dir: dir.into() })
+        Ok(Self { dir: dir.into(), conflicts: 0 })
     }
 
     pub fn count(&self, reach: ReachId) -> Result<usize> {
@@ -38,17 +39,17 @@ impl Evidence {
     }
 
     /// If the disk fails, the alarm stands all the same and the log holds the evidence.
-    pub fn save(&self, pair: [SignedReading; 2], writer: &mut Writer) {
+    pub fn save(&mut self, pair: [SignedReading; 2], writer: &mut Writer) {
         const ALARM: &str = "alarm: two different readings were signed for one epoch";
+        self.conflicts += 1;
+        if self.conflicts <= MAX_FILES_A_REACH || self.conflicts.is_power_of_two() {
+            tracing::error!(evidence = Self::text(pair), dir = %self.dir.display(), "{ALARM}");
+        }
         let (this, reading) = (self.clone(), pair[0].reading);
         // No more wait for the disk than it would take.
         let slot = reading.epoch % MAX_FILES_A_REACH as u64;
         let what = format!("the evidence of {}, item {slot}", reading.reach);
-        writer.save(what, move || {
-            let kept = this.keep(pair).with_context(|| format!("{ALARM}: {}", Self::text(pair)))?;
-            kept.inspect(|path| tracing::error!(evidence = %path.display(), "{ALARM}"));
-            Ok(())
-        });
+        writer.save(what, move || this.keep(pair).map(drop));
     }
 
     /// Gives the file's path, unless this epoch or this reach has evidence enough already.

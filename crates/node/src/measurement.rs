@@ -49,9 +49,13 @@ pub fn last_place(text: &str) -> f64 {
     10_f64.powi(exponent.parse::<i32>().unwrap_or(0).saturating_sub(decimals))
 }
 
-/// R writes a round number as 1e+05, and means it exactly.
+/// Spreadsheets round, as 1.79906E+12, and so does C, to six digits. R's 1e+05 and 1.799022e+12 are
+/// exact, like Java's 1.0E7.
 fn ensure_unrounded(text: &str, finest: f64) -> Result<()> {
-    let is_rounded = text.contains(['.', ',', 'E']) && last_place(text) > finest;
+    let is_from_c = text
+        .split_once("e+")
+        .is_some_and(|(it, _)| (2..=6).contains(&it.bytes().filter(u8::is_ascii_digit).count()));
+    let is_rounded = (is_from_c || text.contains("E+")) && last_place(text) > finest;
     ensure!(!is_rounded, "a spreadsheet has rounded {text}: save it with all its digits");
     Ok(())
 }
@@ -104,5 +108,6 @@ mod tests {
     fn a_time_that_was_rounded_is_refused() {
         assert!(parse_time_ms("1.79906E+12", 1.0).unwrap_err().to_string().contains("rounded"));
         assert_eq!(parse_time_ms("1.799061700e+09", 1000.0).unwrap(), 1_799_061_700_000);
+        assert!(["1.799022e+12", "1.7991E12"].iter().all(|it| parse_time_ms(it, 1.0).is_ok()));
     }
 }

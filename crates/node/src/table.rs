@@ -6,6 +6,8 @@ use anyhow::{Context, Result};
 use csv::{ReaderBuilder, StringRecord};
 
 const SEPARATORS: &[u8] = b",;\t|";
+const ROW_OR_COMMENT: &str =
+    "it begins with #, and may be a row or a comment: delete it, or put its first cell in quotes";
 
 /// A header, and the rows below it that are neither empty nor comments.
 pub struct Table {
@@ -53,7 +55,7 @@ pub fn read(
         let names = |row: &Row| Vec::from_iter(row.cells.iter().map(|it| keyword(it)));
         // Some loggers name their first column `#`. A remark may name the columns too.
         let is_remark = |row: &Row| row.cells[0].starts_with('#') && row.cells[0] != "#";
-        let above = rows.by_ref().map_while(Result::ok).filter(|row| !is_remark(row));
+        let above = rows.by_ref().flatten().filter(|row| !is_remark(row));
         let columns = above.map(|row| names(&row)).find(|it| is_header(it))?;
         let header = columns.clone();
         let content = move |row: Result<Row, BadRow>| {
@@ -63,6 +65,9 @@ pub fn read(
             }
             // Files that were joined repeat their header.
             let is_repeat = keyword(&row.cells[0]) == header[0] && names(&row) == header;
+            if row.cells[0] == "#" && !is_repeat {
+                return Err(BadRow { line: row.line, cause: ROW_OR_COMMENT });
+            }
             Ok((!is_repeat).then_some(row))
         };
         Some((columns, rows.filter_map(move |row| content(row).transpose())))
@@ -97,7 +102,12 @@ fn rows(text: &str, separator: u8) -> impl Iterator<Item = Result<Row, BadRow>> 
                 });
             }
             let cells = Vec::from_iter(record.iter().map(|it| it.trim().to_owned()));
-            if cells[1..].iter().any(|it| !it.is_empty()) || !is_empty_or_comment(&cells[0]) {
+            let has_more = cells[1..].iter().any(|it| !it.is_empty());
+            let is_marked = written.trim_start().starts_with('#') && is_empty_or_comment(&cells[0]);
+            if has_more && is_marked && cells[0] != "#" {
+                return Err(BadRow { line, cause: ROW_OR_COMMENT });
+            }
+            if has_more || !is_empty_or_comment(&cells[0]) {
                 return Ok(Some(Row { line, cells }));
             }
         }
@@ -147,8 +157,9 @@ mod tests {
 
     #[test]
     fn a_row_whose_first_cell_begins_with_a_hash_is_a_row() {
-        let rows =
-            read(b"# name, level_mm\n#,level_mm\n\"#47 stolen\",1\n# 48,2\n#REF!,\n# a note,\n");
+        let rows = read(
+            b"# name, level_mm\n#,level_mm\n\"#47 stolen\",1\n\"# 48\",2\n#REF!,\n# a note,\n",
+        );
         assert_eq!(rows, [(3, "#47 stolen/1".into()), (4, "# 48/2".into()), (5, "#REF!/".into())]);
     }
 
@@ -158,6 +169,8 @@ mod tests {
             ("1,\"steep\n2,b\n", "line 2: a cell begins with a quote"),
             ("1,\"steep\n2,\"cleaned\n3,c", "line 2: a cell begins with a quote"),
             ("1,a\n2,\"\n3,\"\n", "line 3: a cell begins with a quote"),
+            ("# 1,a", "line 2: it begins with #"),
+            ("#,a", "line 2: it begins with #"),
             ("10,600,a", "line 2: it has more fields"),
         ] {
             let table =

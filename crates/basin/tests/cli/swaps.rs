@@ -28,7 +28,8 @@ fn told(rig: &Rig, arguments: &str) -> String {
 
 /// The first that this server gives. Until it is sure of the present, it may give none.
 pub fn roster(rig: &Rig, server: &str) -> Value {
-    eventually("a roster", || rig.get_json(server, "/v1/reaches/r01/roster"))
+    // Each refusal takes the 1.5 s for which the server asks the witnesses.
+    (0..3).find_map(|_| rig.get_json(server, "/v1/reaches/r01/roster")).unwrap()
 }
 
 fn keys(rig: &Rig, station: &str) -> Option<Value> {

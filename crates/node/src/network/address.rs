@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 
 use anyhow::{Context, Result};
+use rustix::net::{AddressFamily, SocketFlags, SocketType, socket_with, sockopt};
 
 /// Binds a node's own `host:port`.
 ///
@@ -27,20 +28,30 @@ pub fn bind<T>(address: &str, bind: impl Fn(SocketAddr) -> io::Result<T>) -> Res
         let found = address.to_socket_addrs().map(Vec::from_iter).unwrap_or_default();
         let [v4, both] = [IpAddr::from(Ipv4Addr::UNSPECIFIED), Ipv6Addr::UNSPECIFIED.into()]
             .map(|any| SocketAddr::from((any, port)));
-        if found.iter().any(SocketAddr::is_ipv4) {
-            return Ok(bind(v4)?);
-        }
         // A name that does not resolve just now may be of either version.
-        anyhow::Ok(
-            bind(both).or_else(|error| if found.is_empty() { bind(v4) } else { Err(error) })?,
-        )
+        let is_v6 =
+            if found.is_empty() { has_both() } else { found.iter().all(SocketAddr::is_ipv6) };
+        anyhow::Ok(bind(if is_v6 { both } else { v4 })?)
     };
     attempt().with_context(|| format!("cannot listen on {address}"))
 }
 
+/// Whether a socket for IPv6 takes IPv4 too.
+fn has_both() -> bool {
+    let probe = UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0));
+    probe.is_ok_and(|it| sockopt::ipv6_v6only(it) == Ok(false))
+}
+
 /// Binds any port, for both versions of IP if the system has both.
 pub fn bind_anywhere() -> Result<UdpSocket> {
-    UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0))
+    let both = || {
+        let socket =
+            socket_with(AddressFamily::INET6, SocketType::DGRAM, SocketFlags::CLOEXEC, None)?;
+        sockopt::set_ipv6_v6only(&socket, false)?;
+        rustix::net::bind(&socket, &SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0)))?;
+        io::Result::Ok(socket.into())
+    };
+    both()
         .or_else(|_| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)))
         .context("cannot open a UDP socket")
 }
@@ -62,8 +73,6 @@ mod tests {
     #[test]
     fn a_name_that_does_not_resolve_is_bound_for_both_versions_if_there_are_both() {
         // No name server is asked for a name with a zero in it.
-        let only_v4 = |it: SocketAddr| it.is_ipv4().then_some(it).ok_or(io::Error::other("none"));
-        assert_eq!(bind("w\0:7000", Ok).unwrap().to_string(), "[::]:7000");
-        assert_eq!(bind("w\0:7000", only_v4).unwrap().to_string(), "0.0.0.0:7000");
+        assert_eq!(bind("w\0:7000", Ok).unwrap().is_ipv6(), has_both());
     }
 }

@@ -43,7 +43,7 @@ async fn run(config: &CommandConfig) -> Result<String> {
     let result = tokio::time::timeout(timeout, finish(&mut child)).await;
     // A child has an id until it is awaited. A script's own children end with it, or each turn
     // would leave another one hanging.
-    if let Some(group) = child.id().and_then(|it| Pid::from_raw(it.cast_signed())) {
+    if let Some(group) = group_of(&child) {
         kill_process_group(group, Signal::KILL).ok();
         child.kill().await?;
     }
@@ -52,8 +52,13 @@ async fn run(config: &CommandConfig) -> Result<String> {
     result.unwrap_or_else(|_| Err(anyhow!("it took longer than `timeout_ms`")))
 }
 
-/// A child that the program leaves behind may keep its output open.
+fn group_of(child: &Child) -> Option<Pid> {
+    Pid::from_raw(child.id()?.cast_signed())
+}
+
+/// A child that the program leaves behind may keep its output open, and is then killed.
 async fn finish(child: &mut Child) -> Result<String> {
+    let group = group_of(child).context("it has gone")?;
     let (stdout, stderr) = (child.stdout.take(), child.stderr.take());
     let (mut printed, mut complaint) = (Vec::new(), Vec::new());
     let read = async { tokio::try_join!(read(stdout, &mut printed), read(stderr, &mut complaint)) };
@@ -64,7 +69,7 @@ async fn finish(child: &mut Child) -> Result<String> {
     tokio::select! {
         biased;
         read = read => read.map(drop)?,
-        () = linger => {}
+        () = linger => kill_process_group(group, Signal::KILL).unwrap_or_default(),
     }
     let (status, complaint) = (child.wait().await?, last_line(&complaint));
     ensure!(status.success(), "{}", format!("{status}: {complaint}").trim_end_matches(": "));
@@ -123,9 +128,14 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_child_that_keeps_the_output_open_costs_no_level() {
+    async fn a_child_that_keeps_the_output_open_costs_no_level_and_is_killed() {
         let dir = tempfile::tempdir().unwrap();
-        let config = script("while [ -d \"$PWD\" ]; do sleep 1; done & echo 3 60", dir.path());
-        assert_eq!(run(&config).await.unwrap(), "3 60");
+        let config = script("sleep 100 & echo $!", dir.path());
+        let child = format!("/proc/{}/cwd", run(&config).await.unwrap().parse::<u32>().unwrap());
+        let has_ended = |_| {
+            std::thread::sleep(Duration::from_millis(50));
+            !std::path::Path::new(&child).exists()
+        };
+        assert!((0..600).any(has_ended));
     }
 }

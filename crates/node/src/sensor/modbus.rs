@@ -88,7 +88,10 @@ async fn answer_requests(
         let is_in_time = || now_ms().saturating_sub(due_ms) <= max_age_ms;
         let sample = async {
             let asks = !gauge.unanswered;
-            ensure!(!asks || is_in_time(), "the station woke too long after the tick");
+            if asks && !is_in_time() {
+                gauge.counter = None;
+                bail!("the station woke too long after the tick");
+            }
             let level_mm = gauge.sample_mm().await;
             if asks {
                 given_up = gauge.unanswered.then(Instant::now);

@@ -1,7 +1,7 @@
 //! A [`Trace`] as a station's gauge. A logger may append to the file, so each sample looks at it.
 //!
 //! A recording's last row holds for ever, and a logger's must not. A file is a logger's if
-//! `max_age_s` says so, or once new rows have been seen to arrive in it.
+//! `max_age_s` says so, or once new rows have been seen to arrive in it again and again.
 
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
@@ -15,6 +15,7 @@ use super::{MAX_AHEAD_MS, Reply, Sensor, Trace};
 use crate::config::sensor::DEFAULT_MAX_AGE_S;
 use crate::{files, table};
 
+const LEAST_AGE_MS: i64 = 1000 * DEFAULT_MAX_AGE_S as i64;
 /// A longer time between two rows was an outage, and is not the logger's interval.
 const LONGEST_INTERVAL_MS: i64 = 2 * 3_600_000;
 
@@ -103,6 +104,8 @@ pub struct TraceFile {
     end_ms: i64,
     growths: u64,
     opened: Version,
+    /// Its writer has been seen to end the last line.
+    was_ended: bool,
     /// At the last sample.
     version: Version,
     /// The last line had no end, and was left out in case the logger was still writing it.
@@ -129,6 +132,7 @@ impl TraceFile {
             end_ms: trace.end_ms(),
             growths: 0,
             opened,
+            was_ended: is_ended,
             version: opened.filter(|_| is_ended),
             is_cut_short: false,
             trace: Ok(trace),
@@ -146,14 +150,18 @@ impl TraceFile {
         let trace = self.trace.as_ref().map_err(|error| anyhow!("{error:#}"))?;
         let (row, end_ms) = (trace.row_at(offset_ms), trace.end_ms());
         let is_ahead = end_ms.saturating_sub(offset_ms) > MAX_AHEAD_MS;
-        self.note_the_end(end_ms, is_ahead);
-        let age_ms = offset_ms.saturating_sub(row.offset_ms);
-        if let Some(most_s) = self.max_age_s {
-            ensure!(!is_ahead, "the trace's last measurement is dated in the future");
-            let is_fresh = age_ms <= 1000 * i64::from(most_s);
+        self.note_the_end(end_ms, trace.interval_ms(), is_ahead);
+        // By the logger's own clock, the time of its last row has come.
+        let age_ms = offset_ms.max(end_ms).saturating_sub(row.offset_ms);
+        let set_ms = self.max_age_s.map(|it| 1000 * i64::from(it));
+        if let Some(most_ms) = set_ms.or(self.logger.map(|it| it.max_age_ms)) {
+            let is_fresh = age_ms.max(end_ms.saturating_sub(offset_ms)) <= most_ms;
+            ensure!(is_fresh || !is_ahead, "the trace's last measurement is dated in the future");
+            ensure!(
+                is_fresh || set_ms.is_some(),
+                "the logger has stopped adding rows to the trace"
+            );
             ensure!(is_fresh, "the trace's last measurement is older than `max_age_s`");
-        } else if let Some(logger) = self.logger.filter(|_| row.offset_ms == end_ms) {
-            ensure!(age_ms <= logger.max_age_ms, "the logger has stopped adding rows to the trace");
         }
         row.level_mm()
     }
@@ -161,24 +169,27 @@ impl TraceFile {
     fn read_again(&mut self, now: Version) -> Result<Trace> {
         let text = table::text(&fs::read(&self.path)?);
         let has_changed = std::mem::replace(&mut self.version, now) != now;
-        let is_recording = now == self.opened && self.max_age_s.is_none() && self.logger.is_none();
-        let may_be_cut = !text.ends_with('\n') && !is_recording;
+        let is_logged = self.max_age_s.is_some() || self.logger.is_some();
+        let has_its_length = now.map(|it| it.0) == self.opened.map(|it| it.0);
+        let may_be_cut = !text.ends_with('\n') && (is_logged || !has_its_length);
+        self.was_ended |= text.ends_with('\n');
         self.is_cut_short = may_be_cut && has_changed;
         let mut trace = Trace::from_text(if self.is_cut_short { ended(&text) } else { &text })?;
-        if may_be_cut && !has_changed {
+        if may_be_cut && !has_changed && (is_logged || self.was_ended) {
             trace.doubt_the_last_level();
         }
         Ok(trace)
     }
 
-    /// A file that grew once, into the future, is a recording that somebody has extended.
-    fn note_the_end(&mut self, end_ms: i64, is_ahead: bool) {
-        const LEAST_AGE_MS: i64 = 1000 * DEFAULT_MAX_AGE_S as i64;
+    /// A file that grew once, or twice into the future, is a recording that somebody has extended.
+    fn note_the_end(&mut self, end_ms: i64, interval_ms: i64, is_ahead: bool) {
+        let end_ms = if self.is_cut_short { end_ms.max(self.end_ms) } else { end_ms };
         let grown_ms = end_ms.saturating_sub(std::mem::replace(&mut self.end_ms, end_ms));
         self.logger = self.logger.filter(|it| it.since_ms <= end_ms);
         self.growths += u64::from(grown_ms > 0);
-        if grown_ms > 0 && (!is_ahead || self.growths > 1) {
-            let interval_ms = if grown_ms > LONGEST_INTERVAL_MS { 0 } else { grown_ms };
+        if grown_ms > 0 && self.growths > 1 + u64::from(is_ahead) {
+            let gaps_ms = [grown_ms, interval_ms].into_iter();
+            let interval_ms = gaps_ms.filter(|it| *it <= LONGEST_INTERVAL_MS).max().unwrap_or(0);
             // Two intervals and a half, in whole minutes so that it seldom has to be saved.
             let max_age_ms = (interval_ms * 5 / 2 / LEAST_AGE_MS + 1) * LEAST_AGE_MS;
             let since_ms = self.logger.map_or(end_ms, |it| it.since_ms);
@@ -242,9 +253,12 @@ mod tests {
     fn a_file_that_is_seen_to_grow_expires_by_default_and_a_recording_never() {
         let steps = [("", 9000), ("9000,7\n", 9000), ("9005,8\n", 9005), ("", 9065), ("", 9066)];
         assert_eq!(reports(None, steps), [Some(1000), Some(7), Some(8), Some(8), None]);
-        let slow = [("900,7\n", 900), ("", 2800), ("", 3300)];
-        assert_eq!(reports(None, slow), [Some(7), Some(7), None]);
-        assert_eq!(reports(None, [("60,7\n", 5), ("", 9000)]), [Some(1000), Some(7)]);
+        let event =
+            [("900,6\n", 900), ("1800,7\n", 1800), ("1803,8\n", 1803), ("", 3700), ("", 4200)];
+        assert_eq!(reports(None, event), [Some(6), Some(7), Some(8), Some(8), None]);
+        assert_eq!(reports(None, [("5,7\n", 5), ("", 9000)]), [Some(7); 2]);
+        let extended = [("60,7\n", 5), ("90,8\n", 10), ("", 9000)];
+        assert_eq!(reports(None, extended), [1000, 1000, 8].map(Some));
     }
 
     #[test]
@@ -253,8 +267,10 @@ mod tests {
         let (memory, (mut file, trace)) = (dir.path().join("m"), open(dir.path(), "0,1\n", None));
         let mut replay = Replay::spawn(trace, memory.clone()).unwrap();
         writeln!(file, "5,2").unwrap();
-        assert_eq!([ask(&mut replay, 5)(), ask(&mut replay, 10)()], [Some(2); 2]);
-        for (rows, level_mm) in [("0,1\n5,2\n", None), ("0,3\n", Some(3))] {
+        assert_eq!(ask(&mut replay, 5)(), Some(2));
+        writeln!(file, "9,2").unwrap();
+        assert_eq!([ask(&mut replay, 10)(), ask(&mut replay, 15)()], [Some(2); 2]);
+        for (rows, level_mm) in [("0,1\n5,2\n9,2\n", None), ("0,3\n", Some(3))] {
             let mut replay = Replay::spawn(open(dir.path(), rows, None).1, memory.clone()).unwrap();
             assert_eq!(ask(&mut replay, 900)(), level_mm);
         }
@@ -274,6 +290,7 @@ mod tests {
     #[test]
     fn a_logger_whose_clock_is_ahead_gives_no_report() {
         assert_eq!(reports(Some(120), [("8,7\n", 5), ("3600,9\n", 10)]), [Some(1000), None]);
+        assert_eq!(reports(None, [("3605,7\n", 5), ("3610,8\n", 10), ("3615,9\n", 15)])[2], None);
     }
 
     #[test]
@@ -284,5 +301,28 @@ mod tests {
         let mut trace = TraceFile::open(file.path(), 0, None).unwrap();
         file.write_all(&wide("5,2\r\n")).unwrap();
         assert_eq!(trace.sample_mm(5000).unwrap(), 2);
+    }
+
+    #[test]
+    fn a_recording_that_is_touched_stays_a_recording() {
+        let dir = tempfile::tempdir().unwrap();
+        let (file, mut trace) = open(dir.path(), "0,3410\n5,500", None);
+        for second in 900..906 {
+            let date = SystemTime::UNIX_EPOCH + std::time::Duration::from_secs(second / 2);
+            file.set_modified(date).unwrap();
+            assert_eq!(trace.sample_mm(1000 * second).unwrap(), 500);
+        }
+    }
+
+    #[test]
+    fn a_file_that_hangs_holds_up_only_its_own_thread() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, trace) = (dir.path().join("trace"), open(dir.path(), "0,1\n", None).1);
+        let mut replay = Replay::spawn(trace, dir.path().join("m")).unwrap();
+        fs::remove_file(&path).unwrap();
+        rustix::fs::mkfifoat(rustix::fs::CWD, &path, 0o600.into()).unwrap();
+        let answer = ask(&mut replay, 5);
+        fs::write(&path, "seconds,level_mm\n0,2\n").unwrap();
+        assert_eq!(answer(), Some(2));
     }
 }

@@ -163,6 +163,14 @@ impl<'a> Bus<'a> {
             match self.port.read_u8().await.context(UNREACHABLE)? {
                 b'\0' | b'\r' | b'\n' if self.heard.is_empty() => {}
                 b'\n' => return Ok(std::mem::take(&mut self.heard).trim_end_matches('\r').into()),
+                // A stray byte or an adapter's prompt, which has no part of a value.
+                byte if char::from(byte) == self.config.address
+                    && !self.heard.contains(|it: char| {
+                        it == self.config.address || "+-.0123456789".contains(it)
+                    }) =>
+                {
+                    self.heard = self.config.address.into()
+                }
                 byte => self.heard.push(byte.into()),
             }
             if self.heard.ends_with('!') && self.heard.ends_with(&self.sent) {
@@ -269,5 +277,12 @@ mod tests {
             _ => "0+3.4\r\n",
         };
         assert_eq!(values("", sensor).await.unwrap(), "[3.4]");
+    }
+
+    #[tokio::test]
+    async fn a_prompt_after_each_answer_is_passed_over() {
+        let sensor =
+            |command: &str| if command == "0M!" { "00001\r\nSDI> " } else { "0+3.4\r\n> " };
+        assert_eq!(values("adapter_baud = 9600", sensor).await.unwrap(), "[3.4]");
     }
 }

@@ -70,6 +70,15 @@ impl Trace {
         self.row_at(i64::MAX).offset_ms
     }
 
+    /// The second longest time between recent rows, which neither an outage nor an extra row moves.
+    pub(super) fn interval_ms(&self) -> i64 {
+        let recent = self.rows.windows(2).rev().take(16);
+        let mut gaps_ms =
+            Vec::from_iter(recent.map(|it| it[1].offset_ms.saturating_sub(it[0].offset_ms)));
+        gaps_ms.sort_unstable();
+        gaps_ms.into_iter().nth_back(1).unwrap_or(0)
+    }
+
     /// Drops the last level if it may have lost digits: one more would bring it nearer to the level
     /// before it.
     pub(super) fn doubt_the_last_level(&mut self) {
