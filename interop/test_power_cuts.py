@@ -83,8 +83,7 @@ class Trial:
         disks, losses, stopped_at = self.noted_disks(names), {}, self.power.stopped_at
         for name, disk in disks.items():
             served = sorted(self.readings([name], stopped_at))
-            # A station's newest reading shares its next sync (D3).
-            if lost := set(served[:-1] if name in self.stations else served) - disk.readings:
+            if lost := set(served) - disk.readings:
                 losses[f"readings of {name}"] = lost
         if names == self.all:
             epoch, newest = max(self.readings(names, stopped_at).items())
@@ -178,7 +177,7 @@ def trial(tmp_path_factory):
         trial.is_over = True
 
 
-def test_an_epoch_costs_a_station_one_sync_and_a_witness_three(trial):
+def test_an_epoch_costs_a_station_two_syncs_and_a_witness_four(trial):
     """A late message or a page costs more, so this waits for three epochs without one."""
 
     def takes_no_more(name, most):
@@ -187,8 +186,8 @@ def test_an_epoch_costs_a_station_one_sync_and_a_witness_three(trial):
         signed = len(trial.readings([name])) - len(trial.readings([name], began))
         return signed == 3 and len(trial.syncs.so_far(name)) - before <= 3 * most
 
-    wait_for("a station's three syncs", lambda: takes_no_more("r01-s01", 1))
-    wait_for("a witness's nine syncs", lambda: takes_no_more("w1", 3))
+    wait_for("a station's six syncs", lambda: takes_no_more("r01-s01", 2))
+    wait_for("a witness's twelve syncs", lambda: takes_no_more("w1", 4))
 
 
 @pytest.mark.parametrize(

@@ -442,6 +442,15 @@ impl Archive {
         OutcomeJson { bound_mm, ..OutcomeJson::new(self.reach(), self.schedule(), epoch, outcome) }
     }
 
+    /// After a sync has failed, makes durable all that it seems to hold, as a start does.
+    pub fn write_again(&self) -> Result<(), StoreError> {
+        self.0.store.write_again().and_then(|()| self.0.missed.write_again())
+    }
+
+    pub(crate) fn dir(&self) -> &Path {
+        &self.0.dir
+    }
+
     pub(crate) fn held_reports(&self) -> &Reports {
         &self.0.reports
     }

@@ -15,6 +15,7 @@ mod present;
 mod reports;
 mod retention;
 mod rosters;
+mod scrub;
 mod standing;
 mod store;
 pub mod wire;

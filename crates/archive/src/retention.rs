@@ -68,6 +68,31 @@ impl Archive {
             || self.status().copies_no_history
     }
 
+    /// Whether it has room for an epoch that a client asks for. Nothing else bounds what clients can make
+    /// it fetch from before its limit, and a node that cannot write stops.
+    pub fn has_room_for(&self, epoch: Epoch) -> bool {
+        const RESERVE_BYTES: u64 = 16 << 20;
+        epoch >= self.first_kept()
+            || self.disk().is_none_or(|it| it.free_bytes >= RESERVE_BYTES.min(it.size_bytes / 4))
+    }
+
+    /// The epochs of each file that is past the limit, by their beginnings.
+    pub fn old_spans(&self) -> Result<Vec<RangeInclusive<Epoch>>, StoreError> {
+        let before = self.first_within(&self.retention().kept);
+        if before == 0 {
+            return Ok(Vec::new());
+        }
+        let files = self.store().files()?.into_iter().chain(self.page_store().files()?);
+        let mut spans = Vec::from_iter(files.filter(|it| it.is_old(before)).map(|it| it.epochs));
+        spans.sort_by_key(|it| *it.start());
+        Ok(spans)
+    }
+
+    /// The first of these epochs that has an outcome here, and no page.
+    pub fn first_held_without_a_page(&self, mut epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
+        epochs.find(|&it| self.newest(it..=it).and(self.newest_unpaged(it..=it)).is_some())
+    }
+
     /// Whether [`Archive::prune`] might delete anything.
     pub fn can_prune(&self) -> Result<bool, StoreError> {
         let before = self.first_within(&self.retention().kept);

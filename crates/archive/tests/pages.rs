@@ -1,6 +1,8 @@
 //! The pages against torn, damaged and full disks.
 #![allow(clippy::unwrap_used)]
 
+mod rot;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
@@ -151,7 +153,7 @@ fn any_flipped_bit_loses_one_page_at_most_and_alters_none() {
 fn damaged_and_lost_volumes_become_gaps_that_can_be_filled() {
     let (dir, _pages) = holding(0..5 * VOLUME_PAGES);
     let (path, all) = (first_volume(dir.path()), START..=epoch_of(5 * VOLUME_PAGES) - 1);
-    fs::write(&path, &fs::read(&path).unwrap()[..300]).unwrap();
+    rot::after(&path, 300);
     let pages = reopen(&dir);
     assert_eq!(pages.newest_unpaged(all.clone()), None, "a start reads no old volume");
     assert_eq!(pages.pages(START..=epoch_of(VOLUME_PAGES) - 1), [page(0)]);

@@ -1,6 +1,8 @@
 //! The store against torn, damaged, old and full disks.
 #![allow(clippy::unwrap_used)]
 
+mod rot;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -118,7 +120,7 @@ fn damage_to_old_history_becomes_a_gap_that_can_be_filled() {
     let all = START..=START + 10 * SEGMENT_EPOCHS;
     store.record(&history(all.clone())).unwrap();
     let path = first_segment(dir.path());
-    fs::write(&path, &fs::read(&path).unwrap()[..512]).unwrap();
+    rot::after(&path, 512);
 
     let store = Store::open(dir.path(), REACH).unwrap();
     assert_eq!(store.outcome(START + 6), Some(signed(6)));

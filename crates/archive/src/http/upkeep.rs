@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use basin_reading::Epoch;
+use axum::Json;
+use tokio::sync::Semaphore;
 
+use super::answer::{Answer, Cache, Params, Reach, Refusal, Span};
 use crate::{Archive, DiskSpace, now_ms};
 
 /// At one segment a round, a year is scrubbed in about 30 hours.
@@ -11,7 +13,6 @@ const ROUND: Duration = Duration::from_secs(60);
 const PREPARE_AHEAD_MS: u64 = 3 * ROUND.as_millis() as u64;
 
 pub async fn run(archives: &[Archive]) {
-    let mut scrub_at = vec![None; archives.len()];
     let mut warning = None;
     while let Some(first) = archives.first() {
         let disk = aside(first, Archive::disk).await.flatten();
@@ -19,11 +20,10 @@ pub async fn run(archives: &[Archive]) {
         if let (None, Some(warning)) = (before, &warning) {
             tracing::warn!(free_bytes = disk.map(|it| it.free_bytes), "{warning}");
         }
-        for (archive, scrub_at) in archives.iter().zip(&mut scrub_at) {
+        for archive in archives {
             aside(archive, prepare).await;
             tokio::time::sleep(ROUND.div_f64(archives.len() as f64)).await;
-            let at = *scrub_at;
-            *scrub_at = aside(archive, move |it| scrub(it, at)).await.flatten();
+            aside(archive, Archive::scrub_further).await;
         }
     }
 }
@@ -45,16 +45,19 @@ fn prepare(archive: &Archive) {
     }
 }
 
-/// Walks from the newest outcome back to the first, and then starts again.
-fn scrub(archive: &Archive, at: Option<Epoch>) -> Option<Epoch> {
-    let first_epoch = archive.keyed()?.first_epoch;
-    let epoch = at.or(archive.newest(first_epoch..=Epoch::MAX))?;
-    let next = archive.store().scrub(epoch);
-    // Reading the same epochs' pages finds their damage too, and any `missed` that they disprove.
-    for signed in archive.pages(next.unwrap_or(0)..=epoch) {
-        if let Err(error) = archive.withdraw_misses(&signed.page) {
-            tracing::warn!(%error, "cannot withdraw a false `missed`");
-        }
-    }
-    next.filter(|&next| next >= first_epoch)
+/// Reads these epochs from the disk, and says whether it has them all. A station asks before it deletes its own.
+pub async fn holds(Reach(archive): Reach, Params(span): Params<Span>) -> Answer {
+    /// More than any one file has.
+    const MOST_EPOCHS: u64 = 5000;
+    /// The answer is short and the work is not, so a crowd gets one thread.
+    static TURNS: Semaphore = Semaphore::const_new(1);
+    let epochs = span.epochs()?;
+    let is_short = epochs.end().saturating_sub(*epochs.start()) < MOST_EPOCHS;
+    let turn = TURNS.acquire().await;
+    let read = move |it: &Archive| {
+        let _turn = turn;
+        is_short && it.can_read_all(epochs)
+    };
+    let is_held = aside(&archive, read).await;
+    Ok(Cache::Never.on(Json(is_held.ok_or_else(|| Refusal::unavailable("it is stopping"))?)))
 }

@@ -89,6 +89,8 @@ pub fn write_again(path: &Path) -> io::Result<()> {
     for at in (0..file.metadata()?.len()).step_by(BLOCK_BYTES) {
         let mut block = [0; BLOCK_BYTES];
         match file.read_at(&mut block, at) {
+            // It may be a hole, which must take no room.
+            Ok(_) if block == [0; BLOCK_BYTES] => {}
             Ok(length) => blocks.push((at, block[..length].to_vec())),
             Err(error) if may_pass(&error) => return Err(error),
             // Whoever reads the file next finds the damage, and trusts nothing in that block.

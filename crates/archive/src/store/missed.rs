@@ -34,10 +34,13 @@ impl MissedProofs {
     /// The directory must exist. The last process may have failed to sync any file, so each is written again.
     pub fn open(dir: &Path) -> Result<Self, StoreError> {
         let proofs = Self { dir: dir.to_owned(), writer: Mutex::default() };
-        for path in files::list(dir, EXTENSION)?.into_iter().map(|number| proofs.path(number)) {
-            files::write_again(&path).map_err(at(&path))?;
-        }
-        Ok(proofs)
+        proofs.write_again().map(|()| proofs)
+    }
+
+    pub fn write_again(&self) -> Result<(), StoreError> {
+        let _writer = lock(&self.writer);
+        let mut paths = files::list(&self.dir, EXTENSION)?.into_iter().map(|it| self.path(it));
+        paths.try_for_each(|path| files::write_again(&path).map_err(at(&path)))
     }
 
     /// Returns once they are durable. A run within one that is held writes nothing.

@@ -24,6 +24,8 @@ pub(super) const EXTENSION: &str = ".pages";
 const VOLUME_EPOCHS: u64 = 64 * Page::EPOCHS;
 /// A start checks so many of the newest volumes even if the summary calls them full.
 const VOLUMES_CHECKED_AT_START: usize = 2;
+/// Each page has a signature and two hashes, in base64.
+const LEAST_VOLUME_BYTES: u64 = 64 * (64 + 2 * 32) * 4 / 3;
 
 pub struct Pages {
     dir: PathBuf,
@@ -82,7 +84,8 @@ impl Pages {
         };
         let path = files::summary_path(dir, "full-volumes");
         let file_of = |volume| files::path(dir, volume, EXTENSION);
-        let summary = Summary::survey(path, volumes, file_of, VOLUMES_CHECKED_AT_START, load)?;
+        let doubts = (VOLUMES_CHECKED_AT_START, LEAST_VOLUME_BYTES);
+        let summary = Summary::survey(path, volumes, file_of, doubts, load)?;
         Ok(Self { dir: dir.to_owned(), reach, writer: summary.into(), index: index.into() })
     }
 
@@ -175,6 +178,13 @@ impl Pages {
             }
         }
         pages
+    }
+
+    /// Sees to it that the next start reads each volume in which damage has been found.
+    pub(crate) fn remember_damage(&self) {
+        if self.damaged_pages() > 0 {
+            lock(&self.writer).retain(|volume| lock(&self.index).is_full(volume));
+        }
     }
 
     pub(crate) fn files(&self) -> Result<Vec<HistoryFile>, StoreError> {

@@ -24,6 +24,7 @@ const SECTOR_BYTES: u64 = 512;
 const PAGE_BYTES: usize = 4096;
 const SLOTS_PER_SECTOR: u64 = SECTOR_BYTES / SLOT_BYTES as u64;
 const SECTORS: u64 = 512;
+pub const FILE_BYTES: u64 = SECTORS * SECTOR_BYTES;
 const EPOCHS: u64 = SECTORS * SLOTS_PER_SECTOR;
 
 const SIGNED: u8 = 1;
@@ -46,6 +47,16 @@ fn offset_of(epoch: Epoch) -> u64 {
     slot / SLOTS_PER_SECTOR * SECTOR_BYTES + slot % SLOTS_PER_SECTOR * SLOT_BYTES as u64
 }
 
+/// When a new segment takes its blocks.
+#[derive(Clone, Copy)]
+pub enum Room {
+    /// Real zeros are written, so that syncing a slot later changes no metadata and need not wait for the
+    /// file system's journal.
+    AtOnce,
+    /// For the past, of which a client may want a single page.
+    AsNeeded,
+}
+
 pub struct Segment {
     pub path: PathBuf,
     reach: ReachId,
@@ -56,21 +67,21 @@ impl Segment {
         Self { path: files::path(dir, number, EXTENSION), reach }
     }
 
-    /// Opens the file for writing, at its full length. Real zeros are written, so that syncing a
-    /// slot later changes no metadata and need not wait for the file system's journal.
-    pub fn allocate(&self) -> io::Result<File> {
-        let file = OpenOptions::new()
-            .read(true)
-            .write(true)
-            .create(true)
-            .truncate(false)
-            .open(&self.path)?;
-        let missing = file.metadata()?.len()..SECTORS * SECTOR_BYTES;
+    /// Opens the file for writing, at its full length.
+    pub fn allocate(&self, room: Room) -> io::Result<File> {
+        let mut options = OpenOptions::new();
+        let file = options.read(true).write(true).create(true).truncate(false).open(&self.path)?;
+        let missing = file.metadata()?.len()..FILE_BYTES;
         if !missing.is_empty() {
             // The name first: a file of full length is taken to have a durable one.
             files::sync_parent(&self.path)?;
-            for offset in missing.step_by(PAGE_BYTES) {
-                write_at(&file, &[0; PAGE_BYTES], offset)?;
+            match room {
+                Room::AsNeeded => file.set_len(FILE_BYTES)?,
+                Room::AtOnce => {
+                    for offset in missing.step_by(PAGE_BYTES) {
+                        write_at(&file, &[0; PAGE_BYTES], offset)?;
+                    }
+                }
             }
             file.sync_all()?;
         }
@@ -78,8 +89,8 @@ impl Segment {
     }
 
     /// The outcomes are all of this segment. Returns the file, for the caller to sync.
-    pub fn write(&self, outcomes: &[(Epoch, Outcome)]) -> io::Result<File> {
-        let file = self.allocate()?;
+    pub fn write(&self, outcomes: &[(Epoch, Outcome)], room: Room) -> io::Result<File> {
+        let file = self.allocate(room)?;
         for run in outcomes.chunk_by(|a, b| a.0 + 1 == b.0) {
             let (start, mut bytes) = (offset_of(run[0].0), Vec::new());
             for (epoch, outcome) in run {
@@ -101,7 +112,7 @@ impl Segment {
 
     /// Returns once these epochs, all of this segment, have no outcome on the disk.
     pub fn clear(&self, epochs: &[Epoch]) -> io::Result<()> {
-        let file = self.allocate()?;
+        let file = self.allocate(Room::AsNeeded)?;
         for epoch in epochs {
             write_at(&file, &[0; SLOT_BYTES], offset_of(*epoch))?;
         }

@@ -18,30 +18,46 @@ pub struct Summary {
 
 impl Summary {
     /// Has `load` take in each file of a store, the newest first, and say whether it is full. It is
-    /// told which files it need not read: those that were full before, but for the `checked` newest.
+    /// told which files it need not read: those that were full before, but for the `checked` newest, and
+    /// any that is now under `least_bytes` long, or has been changed since the summary was saved.
     ///
     /// The last process may have failed to sync any file that was not full, so those are written again.
     pub fn survey(
         path: PathBuf,
         numbers: Vec<u64>,
         file_of: impl Fn(u64) -> PathBuf,
-        checked: usize,
+        (checked, least_bytes): (usize, u64),
         mut load: impl FnMut(u64, bool) -> Result<bool, StoreError>,
     ) -> Result<Self, StoreError> {
         let before = fs::read(&path).ok().and_then(|bytes| decode(&bytes)).unwrap_or_default();
+        let saved_at = fs::metadata(&path).and_then(|it| it.modified()).ok();
+        let mut is_outdated = false;
         let mut summary = Self { path, full: Runs::default() };
         for (age, number) in numbers.into_iter().rev().enumerate() {
             if !before.contains(number) {
                 write_again(&file_of(number)).map_err(at(&file_of(number)))?;
             }
-            if load(number, age >= checked && before.contains(number))? {
+            let is_unchanged = fs::metadata(file_of(number))
+                .is_ok_and(|it| it.len() >= least_bytes && it.modified().ok() <= saved_at);
+            is_outdated |= before.contains(number) && !is_unchanged;
+            if load(number, age >= checked && before.contains(number) && is_unchanged)? {
                 summary.full.insert(number..=number);
             }
         }
-        if summary.full != before {
+        if summary.full != before || is_outdated {
             summary.save();
         }
         Ok(summary)
+    }
+
+    pub fn contains(&self, number: u64) -> bool {
+        self.full.contains(number)
+    }
+
+    /// Drops the files in which damage has been found, so that the next start does not trust them again.
+    pub fn retain(&mut self, is_full: impl Fn(u64) -> bool) {
+        let damaged = Vec::from_iter(self.full.iter().flatten().filter(|it| !is_full(*it)));
+        damaged.into_iter().for_each(|number| self.remove(number));
     }
 
     pub fn add(&mut self, number: u64) {

@@ -33,6 +33,8 @@ pub enum Record {
     Pages(Vec<SignedPage>),
     /// Each with its level in millimetres.
     Readings(Vec<(Epoch, i32, Signature)>),
+    /// The reach had no page yet, and the witness held every outcome from its first epoch on.
+    FromTheStart,
 }
 
 fn chained(before: [u8; 32], body: &[u8]) -> [u8; 32] {

@@ -4,14 +4,14 @@
 //! restored from its page. What the witness has voted is no part of it: a restored witness has forgotten
 //! that, and abstains like any that has lost its disk (C5).
 
-use std::fmt;
 use std::path::Path;
 use std::process::Command;
+use std::{fmt, fs};
 
 use anyhow::{Context, Result, bail, ensure};
 use basin_archive::Archive;
 use basin_archive::snapshot::{outcomes_on_disk, pages_on_disk};
-use basin_node::keys::{load_pin, pin_path, save_pin};
+use basin_node::keys::{load_first_epoch, load_pin, pin_path, save_pin};
 use basin_node::{Charters, Home, WitnessConfig};
 use basin_protocol::roster::Rosters;
 use basin_protocol::statement::Digest;
@@ -20,6 +20,7 @@ use basin_relay::wire::text::Text;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use super::coverage::Coverage;
 use super::file::{Reader, Record, Writer};
 use crate::show;
 use crate::system::{note, run_program, say};
@@ -35,27 +36,47 @@ pub struct Reach {
 pub fn make(config: &Path, output: &Path) -> Result<()> {
     let (config, mut charters) = (WitnessConfig::load(config)?, Charters::default());
     let (home, mut writer, mut tallies) = (config.home(), Writer::create(output)?, Vec::new());
+    let mut lost = Vec::new();
     let check = |_: &Path, rosters| home.check_charter(&rosters).map(|()| rosters);
     for rosters in charters.open_new(&config.charters, check) {
         let (id, charter) = (rosters.charter().reach, rosters.charter().scope);
         let (key, dir) = (load_pin(&pin_path(home.identity, id))?, home.archive_dir(id));
         let Some(key) = key.filter(|_| dir.exists()) else {
+            lost.extend(key.map(|_| format!("{id} has a key, but there is no {}", dir.display())));
             note(format_args!("{id}: no history yet"));
             continue;
         };
         let reach = Reach { id, schedule: rosters.schedule(), charter, key: key.to_bytes() };
-        tallies.push(copy(reach, &dir, &mut writer)?);
+        let first_epoch = load_first_epoch(&pin_path(home.identity, id));
+        tallies.push(copy(reach, first_epoch, &dir, &mut writer)?);
     }
     charters.require_one()?;
     ensure!(!tallies.is_empty(), "{} has no history to back up", home.name);
     writer.finish()?;
     tallies.iter().for_each(note);
-    let faults = Vec::from_iter(charters.faults.into_iter().map(|(_, why)| why)).join("\n");
+    let faults =
+        Vec::from_iter(charters.faults.into_iter().map(|(_, why)| why).chain(lost)).join("\n");
     ensure!(faults.is_empty(), "{} is written, but lacks a reach: {faults}", output.display());
+    require_whole(tallies).with_context(|| format!("{} is written", output.display()))?;
     say(format_args!("Wrote {}. It holds no secret.", output.display()))
 }
 
-fn copy(reach: Reach, dir: &Path, writer: &mut Writer) -> Result<Tally> {
+fn require_whole(tallies: Vec<Tally>) -> Result<()> {
+    let lack = |it: Tally| Some(format!("of {}, {}", it.reach.id, it.coverage.lack()?));
+    let lacks = Vec::from_iter(tallies.into_iter().filter_map(lack)).join("; ");
+    ensure!(
+        lacks.is_empty(),
+        "the backup is NOT WHOLE: {lacks}. Keep the older backups, and back up another witness"
+    );
+    Ok(())
+}
+
+fn copy(
+    reach: Reach,
+    first_epoch: Option<Epoch>,
+    dir: &Path,
+    writer: &mut Writer,
+) -> Result<Tally> {
     let mut tally = Tally::new(reach);
     let signed = |(epoch, outcome)| match outcome {
         Outcome::Signed { level_mm, signature } => Some((epoch, level_mm, signature)),
@@ -67,17 +88,27 @@ fn copy(reach: Reach, dir: &Path, writer: &mut Writer) -> Result<Tally> {
     };
     add(Record::Reach(reach))?;
     // Pages first, so that the readings under each are on the disk by the time that they are read.
+    let (mut has_a_page, mut next_in_a_row) = (false, first_epoch);
     for pages in pages_on_disk(dir, reach.id)? {
-        add(Record::Pages(pages?))?;
+        let pages = pages?;
+        has_a_page |= !pages.is_empty();
+        add(Record::Pages(pages))?;
     }
     for outcomes in outcomes_on_disk(dir, reach.id)? {
-        add(Record::Readings(outcomes?.into_iter().filter_map(signed).collect()))?;
+        let outcomes = outcomes?;
+        for (epoch, _) in &outcomes {
+            next_in_a_row = next_in_a_row.filter(|next| next == epoch).map(|next| next + 1);
+        }
+        add(Record::Readings(outcomes.into_iter().filter_map(signed).collect()))?;
+    }
+    if !has_a_page && next_in_a_row > first_epoch {
+        add(Record::FromTheStart)?;
     }
     Ok(tally)
 }
 
 pub fn check(reader: Reader, first: Reach, keys: Option<&Path>) -> Result<()> {
-    read(reader, first, |reach, key| {
+    let tallies = read(reader, first, |reach, key| {
         match keys.map(|dir| dir.join(format!("{}.pem", reach.id))) {
             None => note(format_args!("{}: under the key {}", reach.id, key.to_text())),
             Some(path) => {
@@ -88,7 +119,28 @@ pub fn check(reader: Reader, first: Reach, keys: Option<&Path>) -> Result<()> {
         }
         Ok(None)
     })?;
-    say("The backup is sound, and every signature is genuine.")
+    let mut absent = keys.map(reaches_with_keys_in).transpose()?.unwrap_or_default();
+    absent.retain(|id| tallies.iter().all(|it| it.reach.id != *id));
+    require_whole(tallies)?;
+    if absent.is_empty() {
+        return say("The backup is sound, and every signature is genuine.");
+    }
+    // That is no fault in a basin whose reaches have several groups of witnesses.
+    let absent = Vec::from_iter(absent.iter().map(ReachId::to_string)).join(", ");
+    say(format_args!(
+        "The backup has NO HISTORY OF {absent}: keep the backups that do. Its other reaches are whole and genuine."
+    ))
+}
+
+fn reaches_with_keys_in(dir: &Path) -> Result<Vec<ReachId>> {
+    let mut reaches = Vec::new();
+    for entry in fs::read_dir(dir).with_context(|| format!("cannot list {}", dir.display()))? {
+        let name = entry?.file_name();
+        reaches
+            .extend(name.to_str().and_then(|it| it.strip_suffix(".pem")?.parse::<ReachId>().ok()));
+    }
+    reaches.sort_unstable();
+    Ok(reaches)
 }
 
 /// It only adds to the archives, so it loses nothing that is newer, and may be run again.
@@ -114,8 +166,12 @@ pub fn restore(reader: Reader, first: Reach, config: &Path) -> Result<()> {
     let pins = served.iter().map(|it| pin_path(home.identity, it.charter().reach));
     let beside = pins.flat_map(|pin| [pin.with_extension("charter"), pin]);
     run_program(chown.args(beside.filter(|it| it.exists())))?;
-    outcome.context("the restore is not complete, though all that it has added is genuine")?;
+    let tallies =
+        outcome.context("the restore is not complete, though all that it has added is genuine")?;
     ensure!(restored > 0, "{} serves none of the backup's reaches", home.name);
+    if let Err(lack) = require_whole(tallies) {
+        note(format_args!("warning: {lack}"));
+    }
     say(format_args!("Restored. Start {}: it fetches what is newer from the others.", home.name))
 }
 
@@ -143,8 +199,8 @@ fn read(
     mut reader: Reader,
     first: Reach,
     mut open: impl FnMut(&Reach, &GroupKey) -> Result<Option<Archive>>,
-) -> Result<()> {
-    let mut next = Some(first);
+) -> Result<Vec<Tally>> {
+    let (mut next, mut tallies) = (Some(first), Vec::new());
     while let Some(reach) = next {
         let mut tally = Tally::new(reach);
         let mut read_reach = || {
@@ -162,9 +218,10 @@ fn read(
             }
         };
         next = read_reach().with_context(|| format!("in the history of {}", reach.id))?;
-        note(tally);
+        note(&tally);
+        tallies.push(tally);
     }
-    Ok(())
+    Ok(tallies)
 }
 
 impl Reach {
@@ -186,6 +243,7 @@ impl Reach {
                 let forged = readings.par_chunks(share).find_map_first(|it| key.first_forged(it));
                 forged.map(|it| it.reading.epoch)
             }
+            Record::FromTheStart => None,
             Record::Authority(_) | Record::Reach(_) => bail!("a record is out of place"),
         };
         forged.map_or(Ok(()), |epoch| bail!("a signature is false, at epoch {epoch}"))
@@ -206,7 +264,7 @@ fn add_to(archive: &Archive, record: &Record) -> Result<()> {
                 |&(epoch, level_mm, signature)| (epoch, Outcome::Signed { level_mm, signature });
             outcomes.extend(readings.iter().map(outcome));
         }
-        Record::Authority(_) | Record::Reach(_) => {}
+        Record::Authority(_) | Record::Reach(_) | Record::FromTheStart => {}
     }
     for conflict in archive.record(&outcomes)? {
         note(format_args!(
@@ -225,11 +283,12 @@ struct Tally {
     missed: u64,
     pages: u64,
     span: Option<(Epoch, Epoch)>,
+    coverage: Coverage,
 }
 
 impl Tally {
     fn new(reach: Reach) -> Self {
-        Self { reach, readings: 0, missed: 0, pages: 0, span: None }
+        Self { reach, readings: 0, missed: 0, pages: 0, span: None, coverage: Coverage::default() }
     }
 
     fn count(&mut self, record: &Record) {
@@ -244,12 +303,18 @@ impl Tally {
                     .flat_map(|it| [it.page.first_epoch, it.page.last_epoch])
                     .for_each(widen);
                 self.missed += pages.iter().map(|it| it.page.missed.len() as u64).sum::<u64>();
+                pages.iter().for_each(|it| self.coverage.add_page(&it.page));
                 self.pages += pages.len() as u64;
             }
             Record::Readings(readings) => {
-                readings.iter().for_each(|it| widen(it.0));
+                let Reach { id, schedule, .. } = self.reach;
+                for &(epoch, level_mm, _) in readings {
+                    widen(epoch);
+                    self.coverage.add_reading(Reading::new(id, schedule, epoch, level_mm));
+                }
                 self.readings += readings.len() as u64;
             }
+            Record::FromTheStart => self.coverage.trust_its_start(),
             Record::Authority(_) | Record::Reach(_) => {}
         }
     }
@@ -257,7 +322,7 @@ impl Tally {
 
 impl fmt::Display for Tally {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { reach: Reach { id, schedule, .. }, readings, missed, pages, span } = self;
+        let Self { reach: Reach { id, schedule, .. }, readings, missed, pages, span, .. } = self;
         write!(f, "{id}: {readings} readings, {missed} missed epochs and {pages} pages")?;
         let Some((first, last)) = *span else { return Ok(()) };
         let [from, to] = [first, last].map(|epoch| show::time(schedule.tick_ms(epoch)));

@@ -4,6 +4,7 @@
 //! a part or a vote, so none can be kept past its erasure, or be put back.
 
 mod authority;
+mod coverage;
 mod file;
 mod history;
 
@@ -31,7 +32,7 @@ pub enum Command {
         #[command(flatten)]
         output: Output,
     },
-    /// Read a backup to its end, verify every signature or open the key, and say what it holds
+    /// Read a backup to its end, see that it is whole and genuine or open the key, and say what it holds
     Check {
         backup: PathBuf,
         /// A directory with the reaches' true keys, as r01.pem, such as the desk's [default: the

@@ -109,7 +109,9 @@ fn an_interrupted_init_is_named_with_the_way_out() {
     for command in ["init b", "up b --detach"] {
         rig.refuses(command, &["interrupted", "authority.key, nodes"]);
     }
-    succeeded(rig.shell("mkdir aside; mv b/authority.key b/nodes aside"));
+    succeeded(rig.shell(
+        "mkdir aside; mv b/authority.key b/nodes b/charters b/residents.toml b/traces aside",
+    ));
     rig.init_b(SMALL);
 }
 

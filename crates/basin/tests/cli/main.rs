@@ -17,6 +17,7 @@ mod lifecycle;
 mod misleading;
 mod moves;
 mod operators;
+mod own_files;
 mod readings;
 mod recovering;
 mod reputation;

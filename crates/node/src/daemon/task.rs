@@ -1,22 +1,32 @@
-//! One reach as the pool runs it: its driver is built at its first turn, and anew if the clock steps back.
+//! One reach as the pool runs it. Its driver is built at the start, and anew if the clock steps back.
+//!
+//! A fault of a reach's disk stays in that reach. While the disk stalls, the reach is as if paused. If a write
+//! fails, the reach is as if killed, and starts again from its disk a little later. The process ends
+//! only once all its reaches have failed.
 
+use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
-use std::time::Instant;
+use std::sync::mpsc::{Receiver, TryRecvError};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use basin_protocol::Role;
+use basin_archive::Status;
+use basin_protocol::{Role, Setup};
 use basin_transport::Transport;
-use tracing::warn;
+use tracing::{error, warn};
 
 use super::Served;
 use super::threads::Running;
 use crate::confirmation::Confirmations;
-use crate::driver::{Driver, Gauge, Mail, Reach, Seeking};
-use crate::lock;
+use crate::driver::{Driver, Gauge, Mail, Reach, Seeking, on_a_disk_thread};
 use crate::network::Links;
 use crate::pool::{Needs, Task, Turn};
 use crate::sensor::Sensor;
+use crate::store::Disk;
+use crate::{clock, lock};
+
+const RETRY: Duration = Duration::from_secs(5);
 
 pub struct ReachTask<'a> {
     node: &'a Running<'a>,
@@ -26,6 +36,9 @@ pub struct ReachTask<'a> {
     /// What the next driver is built from, while there is none.
     parts: Option<(Mail, Option<Gauge>)>,
     driver: Option<Box<Driver>>,
+    opened: Option<Receiver<Result<(Setup, Disk)>>>,
+    /// Set from a failure until the next driver is built.
+    retry_at: Option<Instant>,
     was_spent: bool,
     has_asked_to_found: bool,
 }
@@ -45,6 +58,8 @@ impl<'a> ReachTask<'a> {
             seeking: node.plan.seeking(served, &node.network, node.hooks.seek),
             parts: Some((mail, gauge)),
             driver: None,
+            opened: None,
+            retry_at: None,
             was_spent: false,
             has_asked_to_found: false,
         })
@@ -65,27 +80,86 @@ impl<'a> ReachTask<'a> {
         self.has_asked_to_found && !lock(foundings).ask(archive.reach(), ringer, Instant::now())
     }
 
-    fn build(&mut self) -> Result<Box<Driver>> {
-        let (Running { plan, identity, hooks, .. }, links) = (self.node, self.links.clone());
-        let Served { rosters, ringer, .. } = &self.served;
+    /// The saved state, once a disk thread has read it.
+    fn open(&mut self) -> Result<Option<(Setup, Disk)>> {
+        if let Some(opened) = self.opened.take() {
+            let result = opened.try_recv();
+            if matches!(result, Err(TryRecvError::Empty)) {
+                self.opened = Some(opened);
+                return Ok(None);
+            }
+            return result.context("a disk thread has panicked")?.map(Some);
+        }
+        if self.retry_at.is_none_or(|at| at <= Instant::now()) {
+            let opening = self.node.plan.opening(&self.served, Arc::clone(&self.node.identity));
+            let has_failed = self.retry_at.is_some();
+            self.opened = Some(on_a_disk_thread(&self.served.ringer, move || {
+                if has_failed {
+                    opening.archive.write_again()?;
+                }
+                opening.open()
+            })?);
+        }
+        Ok(None)
+    }
+
+    /// Stops this reach for a while, or returns the error if the process has nothing left to do.
+    fn fail(&mut self, why: anyhow::Error) -> Result<()> {
+        if let Some(driver) = self.driver.take() {
+            self.parts = Some(driver.abandon());
+        }
+        let (archive, plan) = (&self.served.archive, self.node.plan);
+        let mut failed = lock(&self.node.failed);
+        let is_news = failed.insert(archive.reach());
+        // The deletion of old history may yet make room.
+        let awaits_room = plan.kept_history.is_some() && is_a_full_disk(&why);
+        if self.parts.is_none() || failed.len() == plan.upkeep.reaches().len() && !awaits_room {
+            return Err(why);
+        }
+        let warning =
+            format!("{} has stopped here, and keeps trying to start: {why:#}", archive.reach());
+        if is_news {
+            error!("{warning}");
+        }
+        archive.publish_status(Status {
+            is_cut_off: true,
+            warnings: vec![warning],
+            ..Status::default()
+        });
+        self.retry_at = Some(Instant::now() + RETRY);
+        Ok(())
+    }
+
+    /// It reads no packet meanwhile, so its peers find it silent. A disk thread that ends wakes it.
+    fn rest(&self) -> Needs {
+        let retry_at = self.retry_at.filter(|_| self.opened.is_none());
+        Needs {
+            urgent_at: retry_at.unwrap_or_else(|| Instant::now() + RETRY),
+            lets_packets_gather: true,
+            bulk_at: None,
+            postponed: None,
+            founding: None,
+        }
+    }
+
+    fn build(&mut self, setup: Setup, disk: Disk) -> Result<Box<Driver>> {
+        let (Running { plan, hooks, failed, .. }, links) = (self.node, self.links.clone());
+        let Served { rosters, ringer, archive, .. } = &self.served;
         let (mail, gauge) = self.parts.take().context("the reach has failed before")?;
-        let (setup, disk) = plan.setup(&self.served, Arc::clone(identity))?;
+        lock(failed).remove(&archive.reach());
+        self.retry_at = None;
+        let setup = Setup { now: clock::now(), ..setup };
         let reach = Reach::new(&hooks.machine, setup, disk, gauge, links.clone(), ringer);
         let confirmations =
             (plan.role == Role::Witness).then(|| Confirmations::open(&plan.dir_of(rosters)));
         Driver::start(reach, links, mail, confirmations).map(Box::new)
     }
-}
 
-impl AsFd for ReachTask<'_> {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.links.as_fd()
-    }
-}
-
-impl Task for ReachTask<'_> {
     /// Only a station that has departed ends the node here.
-    fn turn(&mut self, mut turn: Turn, has_packets: bool) -> Result<Option<Needs>> {
+    fn work(&mut self, mut turn: Turn, has_packets: bool) -> Result<Option<Needs>> {
+        if self.driver.as_mut().map_or(Ok(false), |it| it.reach.must_wait_for_its_disk())? {
+            return Ok(Some(self.rest()));
+        }
         if let Some(driver) = self.driver.take_if(|it| it.reach.is_ahead_of_the_clock()) {
             self.parts = Some(driver.close()?);
             let reach = self.served.archive.reach();
@@ -94,8 +168,12 @@ impl Task for ReachTask<'_> {
         // Without bulk messages it gets no founder's key, and so votes for no plan.
         let waits = self.waits_to_found();
         turn.may_do_bulk &= !waits;
-        let driver = self.driver.take().map_or_else(|| self.build(), Ok)?;
-        let driver = self.driver.insert(driver);
+        if self.driver.is_none()
+            && let Some((setup, disk)) = self.open()?
+        {
+            self.driver = Some(self.build(setup, disk)?);
+        }
+        let Some(driver) = &mut self.driver else { return Ok(Some(self.rest())) };
         let mut needs = driver.turn(turn, has_packets)?;
         needs.bulk_at.take_if(|_| waits);
         self.seeking.iter_mut().for_each(Seeking::review);
@@ -105,6 +183,28 @@ impl Task for ReachTask<'_> {
             self.node.bell.ringer().ring();
         }
         Ok((!driver.reach.has_departed()).then_some(needs))
+    }
+}
+
+fn is_a_full_disk(why: &anyhow::Error) -> bool {
+    why.chain().any(|cause| {
+        let error = match cause.downcast_ref() {
+            Some(basin_archive::StoreError::Io { error, .. }) => Some(error),
+            _ => cause.downcast_ref::<io::Error>(),
+        };
+        error.is_some_and(|it| it.kind() == io::ErrorKind::StorageFull)
+    })
+}
+
+impl AsFd for ReachTask<'_> {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.links.as_fd()
+    }
+}
+
+impl Task for ReachTask<'_> {
+    fn turn(&mut self, turn: Turn, has_packets: bool) -> Result<Option<Needs>> {
+        self.work(turn, has_packets).or_else(|why| self.fail(why).map(|()| Some(self.rest())))
     }
 
     fn close(self) -> Result<()> {

@@ -2,8 +2,8 @@
 //!
 //! A reach's writes gather in a batch, which a disk thread makes durable while the machine goes on.
 //! One batch of a reach is under way at a time, and the next gathers meanwhile, so a slower disk takes
-//! larger batches. An output that depends on a batch is held with it. If the batch fails, the process
-//! ends before anybody has heard of it.
+//! larger batches. An output that depends on a batch is held with it. If the batch fails, the machine
+//! is dropped before anybody has heard of it.
 
 #[cfg(test)]
 mod tests;
@@ -33,6 +33,20 @@ static DISK_THREADS: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
         .thread_keep_alive(Duration::from_secs(120))
         .build()
 });
+
+/// Does work that may block for ever, and rings once its result has been sent.
+pub fn on_a_disk_thread<T: Send + 'static>(
+    ringer: &Ringer,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<Receiver<T>> {
+    let threads = DISK_THREADS.as_ref().map_err(|error| anyhow!("no disk threads: {error}"))?;
+    let ((done, result), ringer) = (mpsc::sync_channel(1), ringer.clone());
+    threads.spawn_blocking(move || {
+        done.send(work()).ok();
+        ringer.ring();
+    });
+    Ok(result)
+}
 
 /// With so many writes and outputs behind a stalled disk, the reach stops until the disk answers.
 const MAX_BATCH_ENTRIES: usize = 4096;
@@ -122,24 +136,17 @@ impl<T> Commits<T> {
     pub fn begin_if_due(&mut self) -> Result<()> {
         let is_due = self.due_at.is_some_and(|at| at <= Instant::now());
         let Some(mut disk) = self.disk.take_if(|_| is_due) else { return Ok(()) };
-        let threads = DISK_THREADS.as_ref().map_err(|error| anyhow!("no disk threads: {error}"))?;
-        let (writes, held) = (Arc::from(mem::take(&mut self.writes)), mem::take(&mut self.held));
-        let ((done, result), ringer) = (mpsc::sync_channel(1), self.ringer.clone());
-        self.under_way = Some(UnderWay { writes: Arc::clone(&writes), held, result });
+        let writes = Arc::<[Write]>::from(mem::take(&mut self.writes));
+        let (batch, held) = (Arc::clone(&writes), mem::take(&mut self.held));
+        let result = on_a_disk_thread(&self.ringer, move || disk.commit(&batch).map(|()| disk))?;
+        self.under_way = Some(UnderWay { writes, held, result });
         self.due_at = None;
-        threads.spawn_blocking(move || {
-            done.send(disk.commit(&writes).map(|()| disk)).ok();
-            ringer.ring();
-        });
         Ok(())
     }
 
     /// If the commit under way has ended, the outputs that were held for it.
     pub fn take_committed(&mut self) -> Result<Vec<T>> {
         let Some(batch) = &self.under_way else { return Ok(Vec::new()) };
-        if batch.held.len() + self.writes.len() + self.held.len() >= MAX_BATCH_ENTRIES {
-            return self.wait();
-        }
         match batch.result.try_recv() {
             Ok(disk) => Ok(self.end(disk?)),
             Err(TryRecvError::Empty) => Ok(Vec::new()),
@@ -147,7 +154,14 @@ impl<T> Commits<T> {
         }
     }
 
-    fn wait(&mut self) -> Result<Vec<T>> {
+    /// Whether so much has gathered behind the commit under way that the machine must get no more events.
+    pub fn is_backed_up(&self) -> bool {
+        let gathered = self.writes.len() + self.held.len();
+        self.under_way.as_ref().is_some_and(|it| it.held.len() + gathered >= MAX_BATCH_ENTRIES)
+    }
+
+    /// Blocks until the commit under way has ended, and returns the outputs that were held for it.
+    pub fn wait(&mut self) -> Result<Vec<T>> {
         let Some(batch) = &self.under_way else { return Ok(Vec::new()) };
         let disk = batch.result.recv().context(PANICKED)??;
         Ok(self.end(disk))

@@ -10,7 +10,6 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use basin_archive::{Archive, MissedRun};
-use basin_protocol::Role;
 use basin_protocol::durability::Needs;
 use basin_protocol::machine::Label;
 use basin_protocol::saved::{READING_PREFIX, SavedReading};
@@ -59,7 +58,6 @@ pub struct Disk {
     pub store: Store,
     pub archive: Archive,
     pin_path: PathBuf,
-    role: Role,
     /// The epochs whose readings are in the journal, and may not be durable in the archive.
     journaled: Vec<Epoch>,
 }
@@ -70,7 +68,6 @@ impl Disk {
         (mut store, saved): (Store, &mut Saved),
         archive: Archive,
         pin_path: PathBuf,
-        role: Role,
     ) -> Result<Self> {
         let readings = Vec::from_iter(load(saved, READING_PREFIX).map(
             |(epoch, level_mm, signature): SavedReading| {
@@ -81,11 +78,10 @@ impl Disk {
         for (label, _) in saved.extract_if(.., |label, _| label.0.starts_with(READING_PREFIX)) {
             store.erase(&label)?;
         }
-        Ok(Self { store, archive, pin_path, role, journaled: Vec::new() })
+        Ok(Self { store, archive, pin_path, journaled: Vec::new() })
     }
 
-    /// Returns once the writes are durable, but for plain erasures and a station's newest reading.
-    /// Those share the next commit's sync.
+    /// Returns once the writes are durable, but for plain erasures, which share the next commit's sync.
     pub fn commit(&mut self, writes: &[Write]) -> Result<()> {
         let mut readings = Vec::new();
         for run in writes.chunk_by(|a, b| a.is_for_the_archive() && b.is_for_the_archive()) {
@@ -96,7 +92,6 @@ impl Disk {
                 [Write::Outcomes(outcomes)] if self.journal(outcomes) => readings.extend(outcomes),
                 _ => {
                     // A page that is held is not fetched again, so it must not outlast its readings.
-                    self.store.sync_readings_next();
                     self.sync_and_serve(&std::mem::take(&mut readings))?;
                     self.write_outside_the_store(run)?;
                 }
@@ -116,10 +111,7 @@ impl Disk {
             return false;
         }
         let reading: SavedReading = (epoch, level_mm, signature);
-        self.store.put_reading(&label_of(epoch), &encode(&reading));
-        if self.role == Role::Witness {
-            self.store.sync_readings_next();
-        }
+        self.store.journal.put(&label_of(epoch), &encode(&reading));
         self.journaled.push(epoch);
         true
     }

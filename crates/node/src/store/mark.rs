@@ -4,8 +4,9 @@
 //! file = length:u8 mark crc:u32 leftovers
 //! ```
 //!
-//! It is overwritten in place, within one sector. A copy that is damaged counts as none. A node that
+//! It is overwritten in place, within one sector. A copy that is damaged counts as none. A station that
 //! cannot write it goes on, since its data directory holds the mark too, and tries again at each save.
+//! A witness must not vote then: if it lost its data, the stale copy would pass for its newest.
 
 use std::fs::{self, File, OpenOptions};
 use std::io;
@@ -17,10 +18,13 @@ use tracing::warn;
 
 use crate::files::{self, PUBLIC_MODE};
 
+/// The file has its full length from the start, so no later write depends on new blocks or a new length.
+const FILE_BYTES: usize = 512;
+
 pub struct MarkFile {
     path: PathBuf,
     /// Opened at the first write.
-    file: Option<File>,
+    pub(super) file: Option<File>,
     /// It waits for the original to be durable.
     pub unwritten: Option<Vec<u8>>,
     is_synced: bool,
@@ -45,9 +49,10 @@ impl MarkFile {
     /// The mark then outlasts the process, and after a [`MarkFile::sync`] a power cut too.
     pub fn write(&mut self) {
         let Some(mark) = self.unwritten.take() else { return };
+        let was_open = self.file.is_some();
         match self.overwrite(&mark) {
-            Ok(()) if self.warning.is_none() => {}
-            // Only a sync shows that the trouble is over.
+            Ok(()) if was_open => {}
+            // A power cut would leave a new file as zeros. And only a sync shows that trouble is over.
             Ok(()) => self.sync(),
             Err(error) => self.fail(&error),
         }
@@ -70,7 +75,8 @@ impl MarkFile {
             }
         };
         self.is_synced = false;
-        let bytes = [&[length], mark, &crc32fast::hash(mark).to_le_bytes()].concat();
+        let mut bytes = [&[length], mark, &crc32fast::hash(mark).to_le_bytes()].concat();
+        bytes.resize(FILE_BYTES, 0);
         write_at(self.file.insert(file), &bytes, 0).map(drop)
     }
 

@@ -9,6 +9,7 @@ mod mark;
 mod parts;
 mod secrets;
 mod spare_locks;
+mod spares;
 #[cfg(test)]
 mod tests;
 
@@ -18,7 +19,7 @@ use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use basin_protocol::log::PART_PREFIX;
 use basin_protocol::machine::Label;
 use zeroize::Zeroizing;
@@ -29,7 +30,7 @@ use journal::Journal;
 use mark::MarkFile;
 use parts::Parts;
 use secrets::Secrets;
-use spare_locks::SpareLocks;
+use spares::Spares;
 
 pub type Saved = BTreeMap<Label, Zeroizing<Vec<u8>>>;
 
@@ -41,7 +42,8 @@ pub struct Store {
     parts: Parts,
     mark: Option<MarkFile>,
     must_sync_mark: bool,
-    spare_locks: Option<SpareLocks>,
+    /// Only a witness has them.
+    spares: Option<Spares>,
 }
 
 impl Store {
@@ -52,7 +54,7 @@ impl Store {
             files::sync_parent(dir)?;
             let journal = Journal::open(dir)?;
             let (secrets, mut saved) = Secrets::open(dir)?;
-            let (parts, more) = Parts::open(dir)?;
+            let (parts, more) = Parts::open(dir.join(parts::FILE_NAME))?;
             saved.extend(more);
             let values = journal.values().iter();
             saved.extend(values.map(|(label, value)| (label.clone(), value.clone().into())));
@@ -64,7 +66,7 @@ impl Store {
                     parts,
                     mark: None,
                     must_sync_mark: false,
-                    spare_locks: None,
+                    spares: None,
                 },
                 saved,
             ))
@@ -79,41 +81,51 @@ impl Store {
         held
     }
 
-    /// From now on it keeps a copy of the locks in this file. Those that are there are saved again, unless
+    /// From now on it keeps a witness's [`Spares`] beside this pin. What they hold is saved again, unless
     /// the mark is lost too: a disk that is empty must then look so.
-    pub fn pin_locks(&mut self, path: &Path, saved: &mut Saved, has_its_mark: bool) -> Result<()> {
-        let (mut spare, held) = SpareLocks::open(path);
-        saved.iter().for_each(|(label, value)| spare.put(label, value));
-        self.spare_locks = Some(spare);
-        for (label, value) in held.into_iter().filter(|_| has_its_mark) {
-            if let Entry::Vacant(entry) = saved.entry(Label(label)) {
-                self.put(entry.key(), &value)?;
-                entry.insert(value.into());
+    pub fn pin_spares(
+        &mut self,
+        pin_path: &Path,
+        saved: &mut Saved,
+        has_its_mark: bool,
+    ) -> Result<()> {
+        let (mut spares, held) = Spares::open(pin_path)?;
+        for (label, value) in held {
+            match saved.entry(label) {
+                Entry::Vacant(entry) if has_its_mark => {
+                    self.put(entry.key(), &value)?;
+                    entry.insert(value);
+                }
+                Entry::Vacant(entry) => spares.erase(entry.key()),
+                Entry::Occupied(_) => {}
             }
         }
-        Ok(())
+        saved.iter().for_each(|(label, value)| spares.put(label, value));
+        self.spares = Some(spares);
+        self.sync()
     }
 
-    /// The locks go first, so that the mark names none that their copy lacks.
-    fn write_copies(&mut self) {
-        if let Some(spare) = &mut self.spare_locks {
-            spare.write().ok();
-        }
-        self.with_mark(MarkFile::write);
+    fn write_copies(&mut self) -> Result<()> {
+        let (must_sync, mark) = (std::mem::take(&mut self.must_sync_mark), &mut self.mark);
+        let mut copy_mark = || {
+            let mark = mark.as_mut()?;
+            mark.write();
+            must_sync.then(|| mark.sync()).and(mark.warning.clone())
+        };
+        let failure = match &mut self.spares {
+            Some(spares) => spares.sync(copy_mark)?,
+            None => copy_mark(),
+        };
+        failure.map_or(Ok(()), |why| bail!(why))
     }
 
-    fn with_mark(&mut self, work: fn(&mut MarkFile)) {
-        if let Some(mark) = &mut self.mark {
-            work(mark);
-        }
-    }
-
-    /// For the operator, while the copy of the mark cannot be written.
+    /// For the operator, while a copy that the node can do without cannot be written.
     pub fn warning(&self) -> Option<String> {
-        self.mark.as_ref()?.warning.clone()
+        let of_locks = || self.spares.as_ref()?.locks.warning.clone();
+        self.mark.as_ref().and_then(|it| it.warning.clone()).or_else(of_locks)
     }
 
-    /// The next [`Store::sync`] makes the copy of the mark outlast a power cut too.
+    /// The next [`Store::sync`] makes the copy of the mark outlast a power cut too, or fails.
     pub fn sync_mark_next(&mut self) {
         self.must_sync_mark = true;
     }
@@ -135,9 +147,9 @@ impl Store {
                 if let Some(mark) = self.mark.as_mut().filter(|_| label.0 == Label::MARK) {
                     mark.unwritten = Some(value.into());
                 }
-                self.spare_locks.iter_mut().for_each(|it| it.put(label, value));
                 self.journal.put(label, value);
             }
+            self.spares.iter_mut().for_each(|it| it.put(label, value));
             anyhow::Ok(())
         };
         put().with_context(|| format!("cannot save {} in {}", label.0, self.dir.display()))
@@ -154,41 +166,30 @@ impl Store {
                 self.sync()?;
                 self.secrets.erase(label)?;
             } else {
-                self.spare_locks.iter_mut().for_each(|it| it.erase(label));
                 self.journal.erase(label);
             }
+            self.spares.iter_mut().for_each(|it| it.erase(label));
             anyhow::Ok(())
         };
         erase().with_context(|| format!("cannot erase {} in {}", label.0, self.dir.display()))
     }
 
-    /// It is durable with the next value that is put, or after [`Store::sync_readings_next`].
-    fn put_reading(&mut self, label: &Label, value: &[u8]) {
-        self.journal.put_lazily(label, value);
-    }
-
-    fn sync_readings_next(&mut self) {
-        self.journal.hurry();
-    }
-
     /// A part needs no other value, but its wipe needs the erasure that is in the journal.
     pub fn sync(&mut self) -> Result<()> {
-        let mut sync = || {
-            self.parts.write()?;
-            self.journal.sync()?;
-            self.write_copies();
-            if std::mem::take(&mut self.must_sync_mark) {
-                self.with_mark(MarkFile::sync);
-            }
-            self.parts.wipe()
-        };
-        sync().with_context(|| format!("cannot write to {}", self.dir.display()))
+        let written = self.parts.write().and_then(|()| self.journal.sync());
+        written.with_context(|| self.cannot_write())?;
+        self.write_copies()?;
+        self.parts.wipe().with_context(|| self.cannot_write())
+    }
+
+    fn cannot_write(&self) -> String {
+        format!("cannot write to {}", self.dir.display())
     }
 
     /// Writes the erasures that were waiting for a sync to share.
     pub fn close(mut self) -> Result<()> {
         self.sync()?;
-        self.journal.commit().with_context(|| format!("cannot write to {}", self.dir.display()))
+        self.journal.commit().with_context(|| self.cannot_write())
     }
 }
 

@@ -14,7 +14,7 @@ use std::fs::{File, OpenOptions};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use basin_archive::blocks::write_at;
 use basin_protocol::machine::Label;
@@ -33,7 +33,7 @@ type Sectors = Range<usize>;
 type Secret = Zeroizing<Vec<u8>>;
 
 pub struct Parts {
-    path: PathBuf,
+    pub path: PathBuf,
     held: BTreeMap<Label, Sectors>,
     unwritten: Saved,
     unwiped: Vec<Sectors>,
@@ -41,9 +41,9 @@ pub struct Parts {
 
 impl Parts {
     /// Wipes what is damaged, half written or half wiped, which the machine would never know to erase.
-    pub fn open(dir: &Path) -> io::Result<(Self, Saved)> {
+    pub fn open(path: PathBuf) -> io::Result<(Self, Saved)> {
         let (held, unwritten, unwiped, mut saved) = Default::default();
-        let mut parts = Self { path: dir.join(FILE_NAME), held, unwritten, unwiped };
+        let mut parts = Self { path, held, unwritten, unwiped };
         if !parts.path.try_exists()? {
             return Ok((parts, saved));
         }
@@ -67,6 +67,10 @@ impl Parts {
         write_at(&file, &sound, 0)?;
         file.sync_data()?;
         Ok((parts, saved))
+    }
+
+    pub fn has(&self, label: &Label) -> bool {
+        self.held.contains_key(label)
     }
 
     pub fn put(&mut self, label: &Label, value: &[u8]) {

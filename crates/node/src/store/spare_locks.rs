@@ -8,19 +8,20 @@
 //! all abstain there, until the authority recovers the reach. With this copy they have forgotten nothing.
 //!
 //! No safety rests on it, for a lock proves itself, and one that is missing leaves the witness abstaining.
-//! So it is never synced, and a copy that is damaged or cannot be written counts as none.
+//! So a copy that is damaged counts as none, and a witness that cannot write it warns and votes on.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, OpenOptions};
-use std::io::{self, Write};
+use std::fs::{self, File, OpenOptions};
+use std::io;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
+use basin_archive::blocks::write_at;
 use basin_protocol::consensus::LOCK_PREFIX;
 use basin_protocol::machine::Label;
 use basin_protocol::statement::{decode, encode};
 
-use crate::files::PUBLIC_MODE;
+use crate::files::{self, PUBLIC_MODE};
 
 type Locks = BTreeMap<String, Vec<u8>>;
 
@@ -30,6 +31,8 @@ pub struct SpareLocks {
     /// These stay until the next lock of their line, since the outcomes that replaced them can be lost too.
     erased: BTreeSet<String>,
     is_written: bool,
+    /// Why the copy is not being kept.
+    pub warning: Option<String>,
 }
 
 impl SpareLocks {
@@ -43,7 +46,7 @@ impl SpareLocks {
         };
         let (locks, erased) = Default::default();
         let held = fs::read(path).ok().and_then(read).unwrap_or_default();
-        (Self { path: path.into(), locks, erased, is_written: true }, held)
+        (Self { path: path.into(), locks, erased, is_written: true, warning: None }, held)
     }
 
     pub fn put(&mut self, Label(label): &Label, value: &[u8]) {
@@ -61,15 +64,41 @@ impl SpareLocks {
         }
     }
 
-    pub fn write(&mut self) -> io::Result<()> {
+    /// Returns the file for [`SpareLocks::sync`], if it has written anything.
+    pub fn write(&mut self) -> Option<File> {
         if std::mem::replace(&mut self.is_written, true) {
-            return Ok(());
+            return None;
         }
+        self.overwrite().map_err(|error| self.fail(&error)).ok()
+    }
+
+    pub fn sync(&mut self, file: File) {
+        match file.sync_data() {
+            Ok(()) => self.warning = None,
+            Err(error) => self.fail(&error),
+        }
+    }
+
+    fn fail(&mut self, error: &io::Error) {
+        let warning = format!(
+            "cannot write {}: {error}. Until it can, this witness loses its newest votes with its data directory",
+            self.path.display()
+        );
+        if self.warning.replace(warning.clone()).is_none() {
+            tracing::warn!("{warning}");
+        }
+    }
+
+    fn overwrite(&self) -> io::Result<File> {
         let locks = encode(&self.locks);
         let [length, crc] = [locks.len() as u32, crc32fast::hash(&locks)].map(u32::to_le_bytes);
         let mut options = OpenOptions::new();
-        options.write(true).create(true).truncate(false).mode(PUBLIC_MODE);
-        options.open(&self.path)?.write_all(&[&length, &locks[..], &crc].concat())
+        options.read(true).write(true).create(true).truncate(false).mode(PUBLIC_MODE);
+        let file = options.open(&self.path)?;
+        if file.metadata()?.len() == 0 {
+            files::sync_parent(&self.path)?;
+        }
+        write_at(&file, &[&length, &locks[..], &crc].concat(), 0).map(|_| file)
     }
 }
 

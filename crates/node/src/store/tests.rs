@@ -142,7 +142,7 @@ fn a_damaged_or_half_written_secret_is_not_handed_over() {
 }
 
 #[test]
-fn c5_a_mark_that_cannot_be_copied_stops_no_save_and_is_copied_once_it_can_be() {
+fn c5_a_mark_that_cannot_be_copied_stops_only_a_vote_and_is_copied_once_it_can_be() {
     let dir = tempfile::tempdir().unwrap();
     let (data, path) = (dir.path().join("data"), dir.path().join("identity.r01.mark"));
     // Every write there finds the disk full.
@@ -153,9 +153,11 @@ fn c5_a_mark_that_cannot_be_copied_stops_no_save_and_is_copied_once_it_can_be() 
     store.put(&label(Label::MARK), b"first").unwrap();
     store.put(&label("secret-share"), b"share").unwrap();
     store.put(&label(Label::MARK), b"second").unwrap();
-    store.sync_mark_next();
     store.sync().unwrap();
     assert!(store.warning().unwrap().contains("identity.r01.mark"));
+    store.put(&label(Label::MARK), b"with a lock").unwrap();
+    store.sync_mark_next();
+    assert!(store.sync().unwrap_err().to_string().contains("identity.r01.mark"));
 
     fs::remove_file(&path).unwrap();
     store.put(&label(Label::MARK), b"third").unwrap();
@@ -186,31 +188,81 @@ fn c5_the_copy_of_the_mark_is_never_ahead_of_the_store_and_damage_makes_it_none(
 }
 
 #[test]
-fn c5_a_sync_takes_in_the_copy_of_the_mark_when_the_machine_has_asked_for_that() {
+fn c5_the_first_copy_of_the_mark_is_synced_unasked() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("identity.r01.mark");
     // Every write there succeeds and every sync fails, which shows that it was tried.
     std::os::unix::fs::symlink("/dev/null", &path).unwrap();
     let (mut store, _) = Store::open(&dir.path().join("data")).unwrap();
     store.pin_mark(&path);
+    store.put(&label(Label::MARK), b"mark").unwrap();
+    store.sync().unwrap();
+    assert!(store.warning().is_some());
+}
+
+#[test]
+fn c5_a_sync_takes_in_the_copy_of_the_mark_when_the_machine_has_asked_for_that() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut store, _) = Store::open(&dir.path().join("data")).unwrap();
+    store.pin_mark(&dir.path().join("identity.r01.mark"));
+    // Every write there succeeds and every sync fails, which shows that it was tried.
+    store.mark.as_mut().unwrap().file = File::create("/dev/null").ok();
     let is_tried = [false, true].map(|is_asked| {
         store.put(&label(Label::MARK), b"mark").unwrap();
         if is_asked {
             store.sync_mark_next();
         }
-        store.sync().unwrap();
+        assert_eq!(store.sync().is_err(), is_asked);
         assert!(!store.must_sync_mark);
         store.warning().is_some()
     });
     assert_eq!(is_tried, [false, true]);
 }
 
+fn open_witness(home: &Path, data: &str, has_its_mark: bool) -> (Store, Saved) {
+    let (mut store, mut saved) = Store::open(&home.join(data)).unwrap();
+    fs::create_dir_all(home.join("keys")).unwrap();
+    store.pin_spares(&home.join("keys/identity.r01.pem"), &mut saved, has_its_mark).unwrap();
+    (store, saved)
+}
+
+#[test]
+fn c5_spare_locks_are_synced_and_a_failure_is_told() {
+    // The first refuses the write, and the second the sync.
+    for device in ["/dev/full", "/dev/null"] {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut store, _) = open_witness(dir.path(), "data", true);
+        let path = dir.path().join("keys/identity.r01.locks");
+        std::os::unix::fs::symlink(device, &path).unwrap();
+        let warnings = ["lock-epochs-a", "lock-epochs-b"].map(|name| {
+            store.put(&label(name), b"lock").unwrap();
+            store.sync().unwrap();
+            fs::remove_file(&path).unwrap();
+            store.warning().map(|it| it.contains("identity.r01.locks"))
+        });
+        assert_eq!(warnings, [Some(true), None]);
+    }
+}
+
+#[test]
+fn k5_an_emptied_store_gets_back_its_parts_and_an_erasure_wipes_both_copies() {
+    let dir = tempfile::tempdir().unwrap();
+    let (keys, (mut store, _)) = (dir.path().join("keys"), open_witness(dir.path(), "first", true));
+    change_parts(&mut store, 10..14, 0..0);
+    change_parts(&mut store, 0..0, 10..12);
+    assert!((10..14).all(|number| holds_bytes_of(&keys, number) == (number >= 12)));
+    assert_eq!(fs::metadata(keys.join("identity.r01.parts")).unwrap().mode() & 0o777, 0o600);
+    let expected = Saved::from_iter((12..14).map(part).map(|(name, it)| (name, it.into())));
+    assert_eq!(open_witness(dir.path(), "emptied", true).1, expected);
+    assert!(open_witness(dir.path(), "departed", false).1.is_empty());
+    assert!(!holds_bytes_of(&keys, 12));
+}
+
 #[test]
 fn an_emptied_store_gets_back_its_live_locks_and_the_last_of_each_line() {
     let dir = tempfile::tempdir().unwrap();
     let open = |data: &str, has_its_mark| {
-        let (mut store, mut saved) = Store::open(&dir.path().join(data)).unwrap();
-        store.pin_locks(&dir.path().join("locks"), &mut saved, has_its_mark).unwrap();
+        let (store, saved) = open_witness(dir.path(), data, has_its_mark);
         (store, Vec::from_iter(saved.into_keys().map(|it| it.0)))
     };
     let (mut store, _) = open("first", true);

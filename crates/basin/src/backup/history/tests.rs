@@ -39,7 +39,7 @@ fn back_up(dir: &Path, later: &[(Epoch, Outcome)]) -> Archive {
     let reach =
         Reach { id: ID, schedule: SCHEDULE, charter: Digest([1; 32]), key: signer().key().0 };
     let mut writer = Writer::create(&dir.join("backup")).unwrap();
-    copy(reach, &dir.join("old"), &mut writer).unwrap();
+    copy(reach, None, &dir.join("old"), &mut writer).unwrap();
     writer.finish().unwrap();
     archive
 }
@@ -47,7 +47,7 @@ fn back_up(dir: &Path, later: &[(Epoch, Outcome)]) -> Archive {
 fn read_into(dir: &Path, archive: Option<&Archive>) -> Result<()> {
     let mut reader = Reader::open(&dir.join("backup"))?;
     let Some(Record::Reach(first)) = reader.next()? else { bail!("no reach") };
-    read(reader, first, |_, _| Ok(archive.cloned()))
+    read(reader, first, |_, _| Ok(archive.cloned())).map(drop)
 }
 
 #[test]
@@ -97,4 +97,59 @@ fn the_format_is_frozen() {
         hex::encode(digest.0),
         "644f281ca10922d771ec79beeac06de44327982cbccda86721dede6b2026632f"
     );
+}
+
+const FIRST: Epoch = 3500;
+
+/// Checks the backup of a witness that holds only these of a reach's pages, and of its first epochs.
+fn check_with(pages: &[u64], epochs: impl Iterator<Item = u64>) -> Result<()> {
+    let dir = tempfile::tempdir().unwrap();
+    let (archive, mut previous) = (Archive::open(dir.path(), ID, SCHEDULE)?, [0; 32]);
+    archive.record(&Vec::from_iter(epochs.map(|it| reading(FIRST + it, 1234))))?;
+    for number in 0..4 {
+        let first_epoch = FIRST + number * Page::EPOCHS;
+        let last_epoch = first_epoch + Page::EPOCHS - 1;
+        let readings = (first_epoch..=last_epoch).map(|it| Reading::new(ID, SCHEDULE, it, 1234));
+        let ((missed, undecided, scorecard), readings) =
+            (Default::default(), Page::hash_readings(readings));
+        let page = Page {
+            reach: ID,
+            first_epoch,
+            last_epoch,
+            previous,
+            missed,
+            undecided,
+            readings,
+            scorecard,
+        };
+        previous = page.digest();
+        if pages.contains(&number) {
+            let signature = signer().sign(page.message().as_bytes());
+            archive.record_page(&SignedPage { page, signature })?;
+        }
+    }
+    let reach =
+        Reach { id: ID, schedule: SCHEDULE, charter: Digest([1; 32]), key: signer().key().0 };
+    let path = dir.path().join("backup");
+    let mut writer = Writer::create(&path)?;
+    let made = require_whole(vec![copy(reach, Some(FIRST), dir.path(), &mut writer)?]);
+    writer.finish()?;
+    let checked = crate::backup::read(&path, None, None);
+    assert_eq!(made.is_ok(), checked.is_ok());
+    checked
+}
+
+#[test]
+fn a_backup_is_sound_only_if_it_is_whole() {
+    let (all, lack) = ([0, 1, 2, 3], |it: Result<()>| it.unwrap_err().to_string());
+    check_with(&all, 0..300).unwrap();
+    check_with(&all[..3], 0..300).unwrap();
+    check_with(&[], 0..30).unwrap();
+    assert!(lack(check_with(&all, (0..300).filter(|it| *it != 100))).contains("3572 to 3643"));
+    assert!(lack(check_with(&all, 0..287)).contains("3716 to 3787"));
+    assert!(lack(check_with(&all[2..], 144..300)).contains("before epoch 3644"));
+    assert!(lack(check_with(&[0, 2, 3], 0..300)).contains("begins at epoch 3572"));
+    assert!(lack(check_with(&all[..2], 0..300)).contains("begins at epoch 3644"));
+    assert!(lack(check_with(&[], 290..300)).contains("no signed page"));
+    assert!(lack(check_with(&[], 0..0)).contains("no signed page"));
 }

@@ -1,7 +1,6 @@
 use std::fs;
 use std::path::Path;
 
-use basin_protocol::Role;
 use basin_protocol::machine::Label;
 use basin_reading::{Epoch, Outcome, Page, ReachId, Schedule, Signature, SignedPage};
 use rand_chacha::ChaCha8Rng;
@@ -12,15 +11,15 @@ use super::*;
 use crate::mail::Bell;
 use crate::store::{Saved, Store};
 
-fn open(dir: &Path, role: Role) -> (Disk, Saved) {
+fn open(dir: &Path) -> (Disk, Saved) {
     let schedule = Schedule { period_ms: 5000, phase_ms: 0 };
     let archive = Archive::open(&dir.join("archive"), ReachId(1), schedule).unwrap();
     let (store, mut saved) = Store::open(&dir.join("state")).unwrap();
-    (Disk::open((store, &mut saved), archive, dir.join("pin.pem"), role).unwrap(), saved)
+    (Disk::open((store, &mut saved), archive, dir.join("pin.pem")).unwrap(), saved)
 }
 
 fn commits(dir: &Path) -> Commits<&'static str> {
-    Commits::new(open(dir, Role::Witness).0, Bell::new().unwrap().ringer())
+    Commits::new(open(dir).0, Bell::new().unwrap().ringer())
 }
 
 fn put(label: &str) -> Write {
@@ -68,30 +67,44 @@ fn d1_a_stalled_disk_holds_only_what_needs_it_and_clients_see_only_what_is_durab
     assert_eq!(commits.wait().unwrap(), ["precommit", "call"]);
     assert_eq!(commits.archive.outcome(5), Some(signed(7)));
     assert_eq!(commits.close().unwrap(), ["share", "status"]);
-    assert_eq!(open(dir.path(), Role::Witness).1.len(), 2);
+    assert_eq!(open(dir.path()).1.len(), 2);
 }
 
 /// The readings and the labels that a start finds if nothing of the archive had reached the disk.
-fn after_a_power_cut(role: Role, batches: &[&[Write]]) -> (Vec<Epoch>, Vec<String>) {
+fn after_a_power_cut(batches: &[&[Write]]) -> (Vec<Epoch>, Vec<String>) {
     let dir = tempfile::tempdir().unwrap();
-    let mut disk = open(dir.path(), role).0;
+    let mut disk = open(dir.path()).0;
     batches.iter().for_each(|batch| disk.commit(batch).unwrap());
     assert_eq!(disk.archive.outcome(5), Some(signed(7)));
     fs::remove_dir_all(dir.path().join("archive")).unwrap();
-    let (disk, saved) = open(dir.path(), role);
+    let (disk, saved) = open(dir.path());
     let held = (0..10).filter(|epoch| disk.archive.outcome(*epoch) == Some(signed(7)));
     (held.collect(), saved.into_keys().map(|it| it.0).collect())
 }
 
 #[test]
-fn d3_a_power_cut_leaves_a_served_reading_or_at_a_station_its_permit() {
+fn d3_a_power_cut_leaves_every_reading_that_was_served() {
     let (permit, next) = ([put("permit-5")], [put("permit-6")]);
     let signing = [reading(5), Write::Erase(Label("permit-5".into()))];
-    assert_eq!(after_a_power_cut(Role::Witness, &[&permit, &signing]), (vec![5], vec![]));
-    let station = |batches| after_a_power_cut(Role::Station, batches);
     let batches: [&[Write]; 3] = [&permit, &signing, &next];
-    assert_eq!(station(&batches[..2]), (vec![], vec!["permit-5".into()]));
-    assert_eq!(station(&batches), (vec![5], vec!["permit-6".into()]));
+    assert_eq!(after_a_power_cut(&batches[..2]), (vec![5], vec![]));
+    assert_eq!(after_a_power_cut(&batches), (vec![5], vec!["permit-6".into()]));
+}
+
+#[test]
+fn a_stalled_disk_holds_up_no_thread_however_much_waits_for_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let pipe = dir.path().join("pin.rosters");
+    mkfifoat(CWD, &pipe, Mode::RWXU).unwrap();
+    let (mut commits, (done, ended)) = (commits(dir.path()), mpsc::channel());
+    commits.write(Write::Rosters(Vec::new()), Some(Duration::ZERO));
+    commits.begin_if_due().unwrap();
+    (0..MAX_BATCH_ENTRIES).for_each(|_| commits.write(put("lock-a"), None));
+    std::thread::spawn(move || {
+        done.send((commits.take_committed().unwrap(), commits.is_backed_up()))
+    });
+    assert_eq!(ended.recv_timeout(Duration::from_secs(30)), Ok((vec![], true)));
+    fs::write(pipe, "").unwrap();
 }
 
 fn random_write(dice: &mut ChaCha8Rng) -> Write {

@@ -1,0 +1,60 @@
+//! Reading history back from the disk, so that a server claims only what it still holds.
+
+use std::fs;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+
+use basin_reading::Epoch;
+
+use crate::Archive;
+use crate::store::files::summary_path;
+
+impl Archive {
+    /// Reads one more segment, on a walk from the newest outcome back to the first, which then starts again.
+    /// Its place is saved, or a server that is restarted often would never reach its oldest files.
+    pub fn scrub_further(&self) -> Option<()> {
+        let first_epoch = self.keyed()?.first_epoch;
+        let newest = self.newest(first_epoch..=Epoch::MAX)?;
+        let saved = fs::read_to_string(self.scrub_path()).ok().and_then(|it| it.parse().ok());
+        let next =
+            self.scrub(saved.filter(|it| (first_epoch..=newest).contains(it)).unwrap_or(newest));
+        fs::write(self.scrub_path(), next.unwrap_or(Epoch::MAX).to_string()).ok()
+    }
+
+    fn scrub_path(&self) -> PathBuf {
+        summary_path(self.dir(), "scrub-place")
+    }
+
+    /// Turns the damage in the segment around this epoch into gaps. Returns the last epoch before that segment.
+    fn scrub(&self, epoch: Epoch) -> Option<Epoch> {
+        let next = self.store().scrub(epoch);
+        // Reading the same epochs' pages finds their damage too, and any `missed` that they disprove.
+        for signed in self.pages(next.unwrap_or(0)..=epoch) {
+            if let Err(error) = self.withdraw_misses(&signed.page) {
+                tracing::warn!(%error, "cannot withdraw a false `missed`");
+            }
+        }
+        self.store().remember_damage();
+        self.page_store().remember_damage();
+        next
+    }
+
+    /// Whether it can now read the pages of these epochs from its disk, and every outcome that they decide.
+    /// The caller keeps the range short.
+    pub fn can_read_all(&self, epochs: RangeInclusive<Epoch>) -> bool {
+        let Some(first_epoch) = self.earliest_epoch() else { return false };
+        let mut next = first_epoch.max(*epochs.start());
+        for page in self.pages(next..=*epochs.end()).into_iter().map(|it| it.page) {
+            let mut outcomes = page.epochs().zip(self.outcomes(page.epochs()));
+            let is_whole = outcomes.all(|(epoch, outcome)| match outcome {
+                Some(outcome) => outcome.level_mm().is_some() || !page.has_reading(epoch),
+                None => page.undecided.contains(&epoch),
+            });
+            if next < page.first_epoch || !is_whole {
+                return false;
+            }
+            next = page.last_epoch.saturating_add(1);
+        }
+        next > *epochs.end()
+    }
+}

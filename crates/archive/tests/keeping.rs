@@ -1,0 +1,95 @@
+//! An archive claims only the history that its disk still holds.
+#![allow(clippy::unwrap_used)]
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use basin_archive::{Archive, Keyed};
+use basin_reading::{Epoch, GroupKey, Outcome, Page, ReachId, Schedule, Signature, SignedPage};
+
+const SEGMENT_EPOCHS: u64 = 3584;
+const LAST: Epoch = 12 * SEGMENT_EPOCHS - 1;
+/// In the second file, which is too old to be read at every start.
+const OLD: Epoch = SEGMENT_EPOCHS;
+
+fn open(dir: &Path) -> Archive {
+    let archive =
+        Archive::open(dir, ReachId(1), Schedule { period_ms: 5000, phase_ms: 0 }).unwrap();
+    let mut base_point = [0x66; 32];
+    base_point[0] = 0x58;
+    let key = GroupKey::from_bytes(&base_point).unwrap();
+    archive.publish_key(Keyed { key, first_epoch: 0, proof: "proof".into() });
+    archive
+}
+
+fn reading(epoch: Epoch) -> (Epoch, Outcome) {
+    (epoch, Outcome::Signed { level_mm: 1, signature: Signature::from_bytes(&[1; 64]) })
+}
+
+fn page_of(epoch: Epoch) -> SignedPage {
+    let (first_epoch, reach) = (epoch - epoch % Page::EPOCHS, ReachId(1));
+    let (previous, missed, undecided, readings, scorecard) = Default::default();
+    let last_epoch = first_epoch + Page::EPOCHS - 1;
+    let page =
+        Page { reach, first_epoch, last_epoch, previous, missed, undecided, readings, scorecard };
+    SignedPage { page, signature: Signature::from_bytes(&[1; 64]) }
+}
+
+fn old_file(dir: &Path) -> PathBuf {
+    dir.join("v2-0000000001.outcomes")
+}
+
+/// Twelve full files, of which the second is then harmed and given this date.
+fn harmed(harm: impl FnOnce(&File), date: SystemTime) -> tempfile::TempDir {
+    let dir = tempfile::tempdir().unwrap();
+    open(dir.path()).record(&Vec::from_iter((0..=LAST).map(reading))).unwrap();
+    let file = File::options().write(true).open(old_file(dir.path())).unwrap();
+    harm(&file);
+    file.set_modified(date).unwrap();
+    dir
+}
+
+fn rot(file: &File) {
+    file.write_all_at(b"rot", 9).unwrap();
+}
+
+#[test]
+fn a_start_reads_an_old_file_that_is_short_or_has_been_changed() {
+    let later = SystemTime::now() + Duration::from_secs(3600);
+    let cut = harmed(|it| it.set_len(0).unwrap(), SystemTime::UNIX_EPOCH);
+    for dir in [cut, harmed(rot, later)] {
+        assert_eq!(open(dir.path()).newest_gap(0..=OLD), Some(OLD));
+    }
+}
+
+#[test]
+fn the_scrub_goes_on_across_restarts_and_its_finds_outlast_them() {
+    let dir = harmed(rot, SystemTime::UNIX_EPOCH);
+    for _ in 0..12 {
+        open(dir.path()).scrub_further().unwrap();
+    }
+    assert_eq!(open(dir.path()).newest_gap(0..=LAST), Some(OLD));
+}
+
+#[test]
+fn history_is_vouched_for_only_once_it_has_been_read() {
+    let dir = harmed(rot, SystemTime::UNIX_EPOCH);
+    let archive = open(dir.path());
+    archive.record_pages(&[0, 72, 216, OLD].map(page_of)).unwrap();
+    let spans = [0..=143, 0..=144, 0..=220, OLD..=OLD + 5];
+    assert_eq!(spans.map(|it| archive.can_read_all(it)), [true, false, false, false]);
+}
+
+#[test]
+fn one_old_epoch_takes_no_whole_file() {
+    let dir = tempfile::tempdir().unwrap();
+    let archive = open(dir.path());
+    for epoch in [LAST, OLD] {
+        archive.record(&[reading(epoch)]).unwrap();
+    }
+    assert_eq!(open(dir.path()).outcome(OLD), Some(reading(OLD).1));
+    let file = fs::metadata(old_file(dir.path())).unwrap();
+    assert!(file.blocks() * 512 <= file.len() / 2);
+}

@@ -1,0 +1,55 @@
+//! Reading a reach's saved state, from which its machine is built.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use basin_archive::Archive;
+use basin_protocol::roster::Rosters;
+use basin_protocol::statement::encode;
+use basin_protocol::{Identity, Role, Setup};
+use rand_core::OsRng;
+
+use crate::store::{Disk, Store};
+use crate::{clock, keys};
+
+/// It borrows nothing, so a disk thread can do the work.
+pub struct Opening {
+    pub role: Role,
+    pub state_dir: PathBuf,
+    pub pin_path: PathBuf,
+    pub rosters: Arc<Rosters>,
+    pub archive: Archive,
+    pub identity: Arc<Identity>,
+    pub backfill_bytes_per_s: u64,
+}
+
+impl Opening {
+    pub fn open(self) -> Result<(Setup, Disk)> {
+        let Self { role, state_dir, pin_path, rosters, archive, identity, backfill_bytes_per_s } =
+            self;
+        let (mut store, mut saved) = Store::open(&state_dir)?;
+        let pinned_mark = store.pin_mark(&keys::mark_path(&pin_path));
+        if role == Role::Witness {
+            store.pin_spares(&pin_path, &mut saved, pinned_mark.is_some())?;
+        }
+        basin_protocol::saved::check(&saved)
+            .with_context(|| format!("cannot use {}", state_dir.display()))?;
+        let disk = Disk::open((store, &mut saved), archive, pin_path.clone())?;
+        let amendments = rosters.since(1).iter().filter_map(|roster| roster.amendment.as_ref());
+        let amendments = amendments.map(|amendment| encode(amendment).into());
+        let setup = Setup {
+            role,
+            charter: Arc::unwrap_or_clone(rosters.charter().shared()),
+            amendments: amendments.chain(keys::load_rosters(&pin_path)).collect(),
+            identity,
+            pinned_key: keys::load_pin(&pin_path)?,
+            pinned_mark,
+            saved,
+            entropy: Box::new(OsRng),
+            backfill_bytes_per_s,
+            now: clock::now(),
+        };
+        Ok((setup, disk))
+    }
+}
