@@ -15,7 +15,7 @@
 //!    [`Setup::amendments`]. A node on an empty disk could not find its witnesses otherwise.
 //! 6. It keeps a copy of the value under [`Label::MARK`] there too, and gives that back in
 //!    [`Setup::pinned_mark`]. It writes the copy once the value is durable, and before it sends.
-//!    After an [`Action::SyncMark`] it syncs the copy too. If it cannot write the copy it warns, and goes on.
+//!    After an [`Action::SyncMark`] it syncs the copy too, and stops if it cannot. Any other failure of the copy is a warning.
 //! 7. Urgent messages go ahead of bulk ones, and bulk ones wait while the machine [gives way](Machine::gives_way).
 
 use std::collections::BTreeMap;
