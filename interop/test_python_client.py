@@ -108,6 +108,21 @@ def test_a_stream_from_zero_begins_at_the_first_epoch(connect: Connect) -> None:
     assert first(2, connect(relay).stream(after=0)) == [10**9, 10**9 + 1]
 
 
+def test_a_stale_latest_starts_no_stream_in_the_past(connect: Connect) -> None:
+    relay = saying(latest=[reading(1, 1)], stream=[reading(3, 1)], epochs=[[reading(2, 6500)]])
+    assert first(1, connect(relay).stream()) == [3]
+
+
+@pytest.mark.parametrize(("caught_up", "owed"), [(True, [3]), (False, [2])])
+def test_a_stream_goes_on_after_a_recovery(
+    connect: Connect, monkeypatch: pytest.MonkeyPatch, caught_up: bool, owed: list
+) -> None:
+    monkeypatch.setattr(basin_client.reach, "DISPUTE_S", 0)
+    known = {"status": [{"caught_up": caught_up}], "roster": [{"generation": 1, "from_epoch": 3}]}
+    relay = saying(stream=[reading(3, 1)], epochs=[marked(2, "unknown"), [reading(2, 1)]], **known)
+    assert first(1, connect(relay).stream(after=1)) == owed
+
+
 def test_a_replayed_reading_starts_no_stream_in_the_past(connect: Connect) -> None:
     relay = saying(latest=[reading(50, 1)], stream=[*marked(1, "missed"), reading(51, 1)])
     assert first(1, connect(relay, saying(stream=[reading(2, 6500)])).stream()) == [51]

@@ -11,3 +11,6 @@
 **Tests.** `interop/test_python_client.py`.
 
 **Cost.** The client cannot check a `missed`. If another source says `unknown`, or is down, the stream waits 20 s and then believes `missed`. Waiting longer would let one cut-off relay stop it.
+
+A tester of the first fix found two faults in it. A stale `latest` replayed a past flood, so it is now only a floor. After a recovery the stream waited minutes for a page,
+so it now passes an unknown epoch from before the roster in force, once sources that have caught up have lacked it for 20 s.

@@ -3,11 +3,15 @@
 const EVERY_MS = 3000;
 const STALE_MS = 15000;
 let newsAt = Date.now();
+let lastText = null;
 
 async function refresh() {
   const answer = await fetch(location.href, { signal: AbortSignal.timeout(STALE_MS) });
   if (!answer.ok) return;
-  const page = new DOMParser().parseFromString(await answer.text(), "text/html");
+  const text = await answer.text();
+  if (text === lastText) return;
+  lastText = text;
+  const page = new DOMParser().parseFromString(text, "text/html");
   const focused = document.activeElement.id;
   for (const part of document.querySelectorAll("[data-live]")) {
     const fresh = page.getElementById(part.id);
@@ -20,7 +24,12 @@ async function refresh() {
 }
 
 setInterval(() => {
-  document.getElementById("stale").hidden = Date.now() - newsAt < STALE_MS;
+  const isFresh = Date.now() - newsAt < STALE_MS;
+  document.getElementById("stale").hidden = isFresh;
+  if (isFresh) return;
+  document.title = "Out of date - Basin fleet";
+  for (const mark of document.querySelectorAll("[data-live] [data-is]")) mark.dataset.is = "unknown";
+  for (const badge of document.querySelectorAll(".badge")) badge.textContent = "unknown";
 }, 1000);
 
 for (;;) {

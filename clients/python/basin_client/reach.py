@@ -24,6 +24,8 @@ RETRY_S = 1.0
 DISPUTE_S = 20.0
 # Anybody can make up rows without a signature. Together they earn a source this much time at most.
 UNSIGNED_ROWS_S = 20.0
+# A reach signs again within so many epochs of the date of its recovery.
+RESUMPTION_EPOCHS = 24
 
 log = logging.getLogger(__package__)
 
@@ -60,10 +62,14 @@ class Reach:
 
     def stream(self, after: int | None = None) -> Iterator[Reading]:
         """Each reading after that epoch, or from now on: once, in order and for ever."""
+        past = -1
         if after is None:
             with contextlib.suppress(Unavailable):
-                after = self.latest().epoch
+                past = self.latest().epoch
         for newest in Live(self._streams, self.verify, after):
+            # A liar may replay an old reading. `latest` may be old too, so it is only a floor.
+            if newest.epoch <= past:
+                continue
             after = newest.epoch - 1 if after is None else after
             if after < newest.epoch:
                 yield from self._between(after + 1, newest.epoch)
@@ -159,8 +165,26 @@ class Reach:
         if lacking and len(unknowns) < len(self._sources) and not dispute.has_passed():
             return held, lacking[0]
         doubted = set.intersection(*unknowns) if dispute.has_passed() else set.union(*unknowns)
-        owed = self._first_owed(it for it in lacking if it in doubted)
+        given_up = self._given_up_before() if doubted and dispute.has_passed() else 0
+        owed = self._first_owed(it for it in lacking if it in doubted and it >= given_up)
         return held, max(epochs.stop, min(beginnings)) if owed is None else owed
+
+    def _given_up_before(self) -> int:
+        """A recovery leaves epochs undecided, and the page that says so takes minutes.
+
+        So where no source that has caught up knows an epoch from before the roster, none will.
+        """
+
+        def ask(source: Source, deadline: Deadline) -> int:
+            if not source.json("status", deadline)["caught_up"]:
+                return 0
+            roster = source.json("roster", deadline)
+            return int(roster["from_epoch"]) + RESUMPTION_EPOCHS if roster["generation"] else 0
+
+        try:
+            return min(self._sources.ask(ask))
+        except Unavailable:
+            return 0
 
     def _first_owed(self, unknown: Iterable[int]) -> int | None:
         """The first of these epochs that no signed page lists as undecided for good."""
