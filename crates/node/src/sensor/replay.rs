@@ -15,6 +15,8 @@ use super::{MAX_AHEAD_MS, Reply, Sensor, Trace};
 use crate::config::sensor::DEFAULT_MAX_AGE_S;
 use crate::{files, table};
 
+/// A station that catches up asks for several at once.
+const QUEUED_SAMPLES: usize = 16;
 const LEAST_AGE_MS: i64 = 1000 * DEFAULT_MAX_AGE_S as i64;
 /// A longer time between two rows was an outage, and is not the logger's interval.
 const LONGEST_INTERVAL_MS: i64 = 2 * 3_600_000;
@@ -25,7 +27,8 @@ pub struct Replay(mpsc::SyncSender<(u64, Reply)>, watch::Receiver<Option<String>
 impl Replay {
     /// The file at `memory` carries a [`Logger`] across restarts.
     pub fn spawn(mut file: TraceFile, memory: PathBuf) -> Result<Self> {
-        let ((requests, queue), (faults, fault)) = (mpsc::sync_channel(1), watch::channel(None));
+        let ((requests, queue), (faults, fault)) =
+            (mpsc::sync_channel(QUEUED_SAMPLES), watch::channel(None));
         let replay = Self(requests, fault);
         let mut saved = Logger::load(&memory);
         file.logger = saved;
