@@ -156,3 +156,17 @@ fn o13_the_thief_of_a_replaced_key_gets_no_countersignature_from_a_sleeper() {
     stolen.amendment.countersign(&new_key.key(), stolen.draft.approval().sign(scope, &new_key));
     assert_eq!(world.order(0, encode(&Order::Amend(stolen.amendment))), Some(Ok(())));
 }
+
+#[test]
+fn o13_a_recovery_undoes_no_roster_that_its_signer_has_not_seen() {
+    let mut world = signing();
+    let evidence = world.collect_evidence();
+    world.order_rosters(1);
+    world.await_enactment();
+    world.run_epochs(2);
+    let mut recovery = world.sign_recovery(&evidence, &[]).unwrap();
+    let refusal = world.countersign(WITNESSES[0], &mut recovery).unwrap_err();
+    assert!(refusal.contains("would undo roster 1"), "{refusal}");
+    let mut recovery = signed(&mut world, &[]);
+    world.carry_out(&mut recovery).unwrap();
+}

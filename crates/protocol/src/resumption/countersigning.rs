@@ -4,7 +4,7 @@ use basin_reading::{NodeKey, Signature};
 use serde::Serialize;
 
 use crate::log::{Countersigned, Log, State};
-use crate::roster::{Amendment, Approval, Authorized, BadRecovery, BadRoster, Rosters};
+use crate::roster::{Amendment, Approval, Authorized, BadRecovery, BadRoster, Recovery, Rosters};
 use crate::statement::{Statement, decode};
 
 /// The keeper's word, signed with the witness's own identity in the charter's scope. Only somebody at
@@ -38,6 +38,10 @@ pub enum Refusal {
          erased: collect the evidence again, and sign a new one"
     )]
     Stale,
+    #[error(
+        "it would undo roster {0}, which its evidence lacks: collect the evidence again, and sign a new one"
+    )]
+    UndoesUnseen(u64),
 }
 
 /// A roster that was enacted just before the log stopped may be dated so far ahead.
@@ -79,6 +83,13 @@ pub fn judge(
     let is_seen = |id| recovery.seen.contains(&id) || state.sharings.iter().any(|it| it.id == id);
     if log.state().sharings.last().is_some_and(|newest| !is_seen(newest.id)) {
         return Err(Refusal::Stale);
+    }
+    // A branch that an earlier recovery has dropped is undone already.
+    if let Some(undone) = rosters.beyond(&before).last()
+        && undone.recovery() >= before.newest().recovery()
+        && !recovery.seen.contains(&Recovery::id_of(undone))
+    {
+        return Err(Refusal::UndoesUnseen(undone.generation));
     }
     Ok(signed)
 }

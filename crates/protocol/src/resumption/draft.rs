@@ -61,13 +61,19 @@ impl Draft {
             evidence.refutations.iter().any(|it| it.apply(&mut state, entry, rosters))
         });
         entries.extend(last_page);
+        let undone = finding.dropped.iter().flat_map(|it| it.beyond(rosters));
         let recovery = Recovery {
             number,
             witnesses,
             absent,
             delta_ms: wishes.delta_ms.unwrap_or(previous.delta_ms()),
             state: encode(&state),
-            seen: finding.seen.clone(),
+            seen: finding
+                .seen
+                .iter()
+                .copied()
+                .chain(undone.map(|it| Recovery::id_of(it)))
+                .collect(),
             branch: branch_of(rosters),
         };
         // Dams rank rosters by their dates (S6). Only wrong clocks date one further ahead than this.

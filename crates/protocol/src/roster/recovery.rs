@@ -24,7 +24,8 @@ pub struct Recovery {
     pub delta_ms: u64,
     /// The encoded state from which the log resumes.
     pub state: Vec<u8>,
-    /// The newest sharing of each record that the signer has seen, on whatever branch.
+    /// The newest sharing of each record that the signer has seen, on whatever branch, and the
+    /// [`id_of`](Self::id_of) each roster that it was shown the recovery to undo.
     pub seen: Vec<EntryId>,
     /// The encoded amendments of the last rosters before it, for a node that is on another branch.
     /// They stay encoded, so that no message can nest amendments without end.
@@ -68,6 +69,10 @@ impl Recovery {
     /// Each recovery begins a new range of 2³² slots, so its records outrank those of every branch.
     const SLOT_BITS: u32 = 32;
     pub const MAX_BRANCH: usize = 8;
+
+    pub fn id_of(roster: &KnownRoster) -> EntryId {
+        EntryId { slot: roster.generation, digest: roster.scope }
+    }
 
     /// The slot of the record from which the log resumes after the recovery with this number.
     pub fn first_slot(number: u64) -> u64 {
