@@ -81,8 +81,9 @@ def test_nothing_but_a_newer_signed_reading_changes_the_registers(source, dam):
         {"reach": "r01", "epoch": epoch, "time_ms": epoch * PERIOD_MS, "status": "missed"},
         reading(epoch + 1, 3412) | {"level_mm": 9000},
     )
-    block = dam.wait_until(forgeries=1)
-    assert (block.quality, block.epoch, block.level_mm) == (GOOD, epoch, 3412)
+    # A first reading without reports waits for the witnesses to confirm its datum.
+    block = dam.wait_until(forgeries=1, quality=GOOD)
+    assert (block.epoch, block.level_mm, block.skipped_epochs) == (epoch, 3412, 0)
     assert (block.alarm, block.skipped_epochs) == (0, 0)
 
 

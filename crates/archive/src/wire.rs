@@ -10,8 +10,8 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use basin_reading::{
     Datum, Degrees, Epoch, Grade, GroupKey, Member, NodeKey, Nonce, Outcome, Page, Present,
-    ReachId, Reading, Roster, Schedule, Score, Scorecard, Signature, SignedPage, SignedPresent,
-    SignedReading,
+    ReachId, Reading, Roster, Scale, Schedule, Score, Scorecard, Signature, SignedPage,
+    SignedPresent, SignedReading,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -347,6 +347,16 @@ pub struct EventJson {
     /// For a follower: what the server's clock showed when it sent this, which shows a backed-up stream.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clock_ms: Option<u64>,
+}
+
+/// An event as a stream carries it, with its epoch's scale by the server's rosters. That is not signed, and
+/// only tells a dam to ask for a newer voucher.
+#[derive(Serialize, Deserialize)]
+pub struct ScaledEventJson {
+    #[serde(flatten)]
+    pub event: EventJson,
+    #[serde(default, skip_serializing_if = "Scale::is_original")]
+    pub scale: Scale,
 }
 
 /// A signed page, over HTTP and as a line of an export.

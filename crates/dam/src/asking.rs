@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::clock::Clocks;
+use crate::datum::Generations;
 use crate::source::{News, Source};
 use crate::time::Answers;
 
@@ -56,16 +57,18 @@ impl Source {
         self.pin.check(json).map(Box::new)
     }
 
-    async fn fetch_answers(&self, client: &Client) -> Result<Answers> {
+    async fn fetch_answers(&self, client: &Client) -> Result<(Answers, Generations)> {
         let (asked_ms, mut nonce) = (Clocks::read().up_ms, Nonce([0; 32]));
         OsRng.fill_bytes(&mut nonce.0);
         let path = self.path(&format!("present?nonce={nonce}"));
         let answers: Vec<PresentJson> = client.get_json(&self.address, &path).await?;
         let genuine = (answers.into_iter().take(MAX_ANSWERS).map(SignedPresent::from))
             .filter(|answer| answer.verify(self.pin.reach, nonce).is_ok());
-        let clocks_ms = genuine.map(|answer| (answer.witness, answer.present.clock_ms)).collect();
+        let (clocks_ms, by_witness) = genuine
+            .map(|it| ((it.witness, it.present.clock_ms), (it.witness, it.present.generation)))
+            .unzip();
         let answers = Answers { asked_ms, clocks_ms };
         ensure!(!answers.clocks_ms.is_empty(), "no answer is signed for the dam's nonce");
-        Ok(answers)
+        Ok((answers, Generations { asked_ms, by_witness }))
     }
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use basin_archive::wire::{key_from_pem, text};
-use basin_reading::{GroupKey, ReachId};
+use basin_reading::{Datum, GroupKey, ReachId};
 use basin_relay::client::is_server;
 use serde::Deserialize;
 
@@ -41,6 +41,8 @@ pub struct Reach {
     pub key_file: PathBuf,
     /// Only a check: the dam goes by the period that the key has signed, and stops if this differs.
     pub period_ms: Option<u64>,
+    /// What the controller's set points are measured from. Without it, the first datum that the dam has seen.
+    pub datum: Option<Datum>,
     /// Relays or stations, as `host:port` or an `https://` URL. None is trusted.
     pub sources: Vec<String>,
 }

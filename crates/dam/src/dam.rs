@@ -21,6 +21,9 @@ const HEARTBEAT: Duration = Duration::from_secs(1);
 /// How soon after a jump of the wall clock the dam asks the time.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
+const OTHER_DATUM: &str = "the reach is on another datum, so no level is good: convert the \
+                           controller's set points, set `datum`, and restart the dam";
+
 pub struct Reach {
     pub pin: Pin,
     /// Tells the reach's sources to ask for the time and the voucher now.
@@ -42,7 +45,14 @@ impl Reach {
         if self.guard.vouch(&signed.voucher)? {
             let generation = signed.voucher.generation;
             tracing::info!(reach = %self.pin.reach, generation, source, "learned the witnesses");
-            self.voucher_file.save(signed, writer);
+            if self.guard.status().is_on_another_datum {
+                let datum =
+                    signed.voucher.datum.as_ref().map_or("none".into(), ToString::to_string);
+                tracing::error!(reach = %self.pin.reach, datum, "{OTHER_DATUM}");
+            } else {
+                // The saved voucher also tells the next start which datum to keep to.
+                self.voucher_file.save(signed, writer);
+            }
             self.doubts.send_replace(());
         }
         Ok(())
@@ -58,10 +68,10 @@ impl Reach {
         }
     }
 
-    /// Goes on asking for as long as the time is unverified.
+    /// Goes on asking for as long as the time, or a reading's datum, is unverified.
     fn mind_the_time(&mut self, clocks: Clocks) {
         let (reach, has_time) = (self.pin.reach, self.guard.status().time.now_ms(clocks).is_some());
-        if !has_time {
+        if !has_time || self.guard.is_datum_in_doubt() {
             self.doubts.send_replace(());
         }
         match (std::mem::replace(&mut self.has_time, has_time), has_time) {
@@ -87,7 +97,8 @@ impl Dam {
         let mut reaches = Vec::new();
         for entry in &config.reaches {
             let pin = Pin { reach: entry.reach, key: entry.key()? };
-            let mut guard = Guard::new(pin.reach, pin.key, entry.period_ms, Clocks::read());
+            let mut guard = Guard::new(pin.reach, pin.key, entry.period_ms, Clocks::read())
+                .keeping_to(entry.datum.clone());
             if evidence.count(entry.reach)? > 0 {
                 let dir = config.evidence_dir.display();
                 tracing::error!(reach = %entry.reach, %dir, "alarm: there is evidence of a conflict");
@@ -154,11 +165,19 @@ impl Dam {
                     reach.doubts.send_replace(());
                 }
             }
+            News::Scale(claimed) => {
+                if reach.guard.offer_scale(claimed) {
+                    reach.doubts.send_replace(());
+                }
+            }
             News::Witnesses { voucher, answers } => {
                 voucher
                     .iter()
                     .try_for_each(|signed| reach.take_voucher(signed, &source, &mut self.writer))?;
-                answers.into_iter().for_each(|answers| reach.guard.hear(answers));
+                if let Some((clocks, generations)) = answers {
+                    reach.guard.hear(clocks);
+                    reach.guard.hear_generations(&generations);
+                }
             }
         }
         let guard = &mut self.reaches[position].guard;

@@ -20,6 +20,8 @@ pub enum Quality {
     Conflict = 3,
     /// Too few witnesses have told the time, so the age of a level is not known.
     TimeUnverified = 4,
+    /// The reach's levels are measured from another datum than the dam keeps to.
+    OtherDatum = 5,
 }
 
 impl Quality {
@@ -30,6 +32,7 @@ impl Quality {
             Self::Missed => "missed",
             Self::Conflict => "conflict",
             Self::TimeUnverified => "time unverified",
+            Self::OtherDatum => "other datum",
         }
     }
 }
@@ -73,6 +76,7 @@ pub struct Status {
     pub bound: Bound,
     /// Set by a conflict, and cleared only by a person.
     pub alarm: bool,
+    pub is_on_another_datum: bool,
     /// Epochs between one accepted reading and the next, since the start.
     pub skipped_epochs: u64,
     pub forgeries: u64,
@@ -82,6 +86,7 @@ impl Status {
     pub fn quality(&self, clocks: Clocks) -> Quality {
         match &self.held {
             _ if self.alarm => Quality::Conflict,
+            _ if self.is_on_another_datum => Quality::OtherDatum,
             _ if self.time.now_ms(clocks).is_none() => Quality::TimeUnverified,
             None => Quality::NoReading,
             Some(held) if self.timing(held, clocks) == Some(Timing::Fresh) => Quality::Good,

@@ -1,0 +1,84 @@
+//! Keeps a dam to one datum, since a controller's set points mean nothing on another.
+//!
+//! The voucher names the datum, but a calibration's first reading comes before its voucher. So a reading
+//! that does not [fit](Reading::fits_the_scale_of) what the dam knows waits until witnesses, asked after it
+//! came, say that there is no newer roster. A source's word for a newer scale can only make the dam ask.
+
+use std::collections::BTreeMap;
+
+use basin_reading::{Datum, Epoch, NodeKey, Reading, Voucher, WitnessQuorum};
+
+use crate::status::Arrival;
+
+/// The newest roster that each witness held after the dam's question had left.
+pub struct Generations {
+    pub asked_ms: u64,
+    pub by_witness: BTreeMap<NodeKey, u64>,
+}
+
+/// Its times are how long the machine had been up.
+#[derive(Default)]
+pub struct KeptDatum {
+    /// `Some(None)` for a reach that had no datum when the dam first saw it.
+    kept: Option<Option<Datum>>,
+    /// The first epoch that is known to be on that datum. `None` while the voucher names another.
+    from_epoch: Option<Epoch>,
+    /// When an honest witness, and when a quorum, last knew no roster beyond the voucher's.
+    confirmed_ms: Option<u64>,
+    settled_ms: Option<u64>,
+    /// When a source last said that there is a newer scale than the voucher's.
+    disputed_ms: Option<u64>,
+}
+
+impl KeptDatum {
+    pub fn new(configured: Option<Datum>) -> Self {
+        Self { kept: configured.map(Some), ..Self::default() }
+    }
+
+    /// Takes a voucher that replaces the last. Returns whether it is on the datum that is kept.
+    pub fn vouch(&mut self, voucher: &Voucher) -> bool {
+        // Vouchers of data format 8 left the datum out. One that only adds it has moved no level.
+        self.kept.take_if(|it| it.is_none() && voucher.scale.is_original());
+        let kept = self.kept.get_or_insert_with(|| voucher.datum.clone());
+        let is_kept = Datum::are_same(kept.as_ref(), voucher.datum.as_ref());
+        self.from_epoch = is_kept.then(|| self.from_epoch.unwrap_or(voucher.scale.from_epoch));
+        self.disputed_ms = None;
+        is_kept
+    }
+
+    pub fn hear(&mut self, voucher: &Voucher, Generations { asked_ms, by_witness }: &Generations) {
+        let quorum = WitnessQuorum::of(voucher.witnesses.len());
+        let told = voucher.witnesses.iter().filter_map(|(_, key)| by_witness.get(key));
+        let ahead = told.clone().filter(|it| **it > voucher.generation).count();
+        let level = told.count() - ahead;
+        if level >= quorum.one_honest() && ahead < quorum.one_honest() {
+            self.confirmed_ms = self.confirmed_ms.max(Some(*asked_ms));
+        }
+        if level >= quorum.settling() {
+            self.settled_ms = self.settled_ms.max(Some(*asked_ms));
+        }
+    }
+
+    pub fn dispute(&mut self, up_ms: u64) {
+        self.disputed_ms = Some(up_ms);
+    }
+
+    /// Whether the reading is on the datum that is kept. `None` until that can be told.
+    pub fn holds(
+        &self,
+        arrival: &Arrival,
+        bound_mm: Option<u32>,
+        last: Option<&Reading>,
+    ) -> Option<bool> {
+        let reading = &arrival.signed.reading;
+        if self.from_epoch.is_none_or(|first| reading.epoch < first) {
+            return Some(false);
+        }
+        let (last, asked_ms) = match self.disputed_ms > self.settled_ms {
+            true => (None, self.settled_ms),
+            false => (last, self.confirmed_ms),
+        };
+        (reading.fits_the_scale_of(bound_mm, last) || Some(arrival.came_ms) <= asked_ms)
+            .then_some(true)
+    }
+}
