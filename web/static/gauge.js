@@ -5,6 +5,7 @@
 
 import { courseOf, isCalm, isOnDatum } from "./course.js";
 import { savedReading, savedTurns, saveReadings } from "./memory.js";
+import { followSettings } from "./page.js";
 import { verifierFor } from "./verify.js";
 import { duration, marks, metres, trend, zonedClock } from "./words.js";
 
@@ -70,8 +71,7 @@ export class Gauge {
   /** Takes what the server calls its latest reading, and any that it gives for the trend and the stage. */
   async offer({ latest, earlier, recent, turns, stage_epochs }) {
     if (latest?.status !== "signed") return;
-    // The datum has changed since this page was written, and the page will soon load itself anew.
-    if (isOnDatum(this.info, latest) && !isOnDatum({ stage_epochs }, latest)) return;
+    if (this.isOutdatedBy({ latest, stage_epochs })) return void followSettings().catch(console.warn);
     this.forged = !(await this.isGenuine(latest));
     if (this.forged) return;
     if (latest.epoch > (this.arrivals[0]?.epoch ?? -1)) {
@@ -81,7 +81,14 @@ export class Gauge {
     await this.offerPast({ earlier, recent, turns }, [latest]);
   }
 
-  async offerPast({ earlier, recent, turns }, checked = []) {
+  /** Whether the datum may have changed since this page was written, so that its stages no longer fit. */
+  isOutdatedBy({ latest, stage_epochs }) {
+    if (!latest || !stage_epochs || !isOnDatum(this.info, latest)) return false;
+    return stage_epochs.start !== this.info.stage_epochs.start || !isOnDatum({ stage_epochs }, latest);
+  }
+
+  async offerPast({ latest, earlier, recent, turns, stage_epochs }, checked = []) {
+    if (this.isOutdatedBy({ latest, stage_epochs })) return;
     const readings = [...checked, ...(await this.newTurns(turns))];
     await this.recall();
     this.take(readings);

@@ -6,7 +6,7 @@ const REQUEST_TIMEOUT_MS = 10_000;
 const PARTS_EVERY_MS = 5000;
 const SILENT_AFTER_MS = 20_000;
 
-async function get(path) {
+export async function get(path) {
   const abort = new AbortController();
   setTimeout(() => abort.abort(), REQUEST_TIMEOUT_MS);
   // The browser's own cache could only give the last poll's answer again.

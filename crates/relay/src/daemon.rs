@@ -19,6 +19,7 @@ use tokio::task::JoinSet;
 use crate::budget::Budget;
 use crate::reach::{Reach, Services};
 use crate::report_gaps::copy_floods;
+use crate::stages::Stages;
 use crate::{Config, RelayError, ReportRetention, follow, pins};
 
 /// A last resort: each request has a shorter limit of its own.
@@ -44,6 +45,7 @@ pub struct Relay {
     wrap: Arc<dyn Fn(Router) -> Router + Send + Sync>,
     residents: Option<basin_residents::Config>,
     alerts: AlertMemory,
+    stages: Stages,
     failures: mpsc::Receiver<RelayError>,
 }
 
@@ -66,6 +68,7 @@ impl Relay {
             reaches: Vec::new(),
             wrap: Arc::new(|router| router),
             residents: None,
+            stages: Stages::default(),
             alerts: AlertMemory::new(&config.pin_dir),
             failures,
         };
@@ -142,10 +145,11 @@ impl Relay {
             let config = tokio::select! {
                 Some(ended) = serving.join_next() => return Ok(ended.map_err(io::Error::from)??),
                 Some(failure) = self.failures.recv() => return Err(failure),
-                Some(config) = reloads.next() => config,
+                Some(config) = reloads.next() => Some(config),
+                () = self.stages.outdated.notified() => None,
             };
             let known = self.reaches.len();
-            if let Err(error) = config.and_then(|it| self.take_in(&it)) {
+            if let Some(Err(error)) = config.map(|it| self.take_in(&it?)) {
                 tracing::warn!("the earlier settings stay: {error}");
             }
             self.follow_from(known, &mut following);
@@ -172,7 +176,7 @@ impl Relay {
     }
 
     /// The server of all reaches that are open. It starts the tasks that go by their flood stages.
-    fn server(&self, alerting: &mut JoinSet<()>) -> Result<Server, RelayError> {
+    fn server(&mut self, alerting: &mut JoinSet<()>) -> Result<Server, RelayError> {
         let (config, wrap) = (&self.config, Arc::clone(&self.wrap));
         let reaches = Vec::from_iter(self.reaches.iter().map(|(reach, _)| reach.clone()));
         let wanted =
@@ -181,13 +185,17 @@ impl Relay {
         let limits = self.budget.limits(reaches.len(), sources)?;
         let mut server =
             Server::new(self.archives(), limits).for_relay().on_cores(self.budget.cores);
-        let mut places = self.residents.iter().flat_map(|it| &it.reaches);
+        let settings = self
+            .residents
+            .clone()
+            .map(|it| self.stages.convert(it, &reaches, &config.peers, alerting));
+        let mut places = settings.iter().flat_map(|it| &it.reaches);
         let unwarned = places.find(|it| !it.stages.is_empty() && !wanted.contains_key(&it.reach));
         let fault = unwarned.map(|it| {
             format!("{} cannot be opened, and so gets no flood alerts: the log says why", it.reach)
         });
         reaches.iter().for_each(|it| it.archive.set_process_fault(fault.clone()));
-        if let Some(settings) = self.residents.clone() {
+        if let Some(settings) = settings.clone() {
             let residents = Residents::new(settings, &config.http, &self.alerts, self.archives());
             server = server.routes(residents.routes());
             alerting.spawn(residents.watch());
@@ -195,7 +203,7 @@ impl Relay {
             self.archives().iter().for_each(|it| it.set_alerts_good_until(None));
         }
         for reach in &reaches {
-            let mut places = self.residents.iter().flat_map(|it| &it.reaches);
+            let mut places = settings.iter().flat_map(|it| &it.reaches);
             let place = places.find(|it| it.reach == reach.archive.reach()).cloned();
             let rule = ReportRetention::new(reach.archive.clone(), config, place);
             for peer in &config.peers {

@@ -32,6 +32,7 @@ mod report_retention;
 mod reported_events;
 mod reports;
 mod seek;
+mod stages;
 mod sweep;
 mod verifier;
 mod voucher;

@@ -80,16 +80,28 @@ pub(crate) async fn ask_a_server(reach: &Arc<Reach>, address: String) {
     admit(reach, ask(&reach.services.client, &address, &reach.newest_roster()).await).await;
 }
 
-/// What the server says are the next rosters.
-async fn ask(client: &Client, address: &str, known: &Roster) -> Vec<Encoded> {
+/// Whether some of the witnesses and these peers answer, and none has a roster that the relay lacked.
+pub(crate) async fn has_all_rosters(reach: Arc<Reach>, peers: Vec<String>) -> bool {
+    let (known, servers) =
+        (reach.newest_roster(), Vec::from_iter(reach.sources().into_iter().chain(peers)));
+    let answers = join_all(servers.iter().map(|it| ask(&reach.services.client, it, &known))).await;
+    let is_answered = answers.iter().any(Option::is_some);
+    for answer in answers {
+        admit(&reach, answer).await;
+    }
+    is_answered && reach.newest_roster().scope == known.scope
+}
+
+/// What the server says are the next rosters, if it answers.
+async fn ask(client: &Client, address: &str, known: &Roster) -> Option<Vec<Encoded>> {
     let path = rosters_path(known);
     let answer = timeout(ANSWER_TIMEOUT, client.get_json::<Vec<Encoded>>(address, &path)).await;
-    answer.into_iter().flatten().flatten().take(MAX_PROOFS_PER_ANSWER).collect()
+    Some(answer.ok()?.ok()?.into_iter().take(MAX_PROOFS_PER_ANSWER).collect())
 }
 
 /// Up to the first that is false.
-async fn admit(reach: &Arc<Reach>, amendments: Vec<Encoded>) {
-    for Encoded(amendment) in amendments {
+async fn admit(reach: &Arc<Reach>, amendments: Option<Vec<Encoded>>) {
+    for Encoded(amendment) in amendments.into_iter().flatten() {
         let _turn = reach.turn.lock().await;
         if reach.admit_roster(&amendment).await.is_err() {
             return;
@@ -114,7 +126,7 @@ async fn attend(seeker: &Seeker, client: &Client, relay: &str) {
     while seeker.lacks_links() {
         add_published_rosters(&mut known, archive);
         let (mut shown, after) = (known.clone(), known.newest());
-        for Encoded(bytes) in ask(client, relay, after).await {
+        for Encoded(bytes) in ask(client, relay, after).await.into_iter().flatten() {
             let Ok(amendment) = decode(&bytes) else { break };
             if !shown.add(&amendment, now_ms()).unwrap_or(false) {
                 break;

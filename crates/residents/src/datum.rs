@@ -1,7 +1,8 @@
 //! A flood stage says something of a reading only if both are measured from the same datum.
 //!
 //! An order can move a reach's levels by hundreds of metres in one epoch. A reading on another datum
-//! than the stages' is like silence: it neither raises a warning nor ends one.
+//! than the stages' is like silence: it neither raises a warning nor ends one. The relay converts
+//! the stages as soon as it has such a reading, unless their datum is one that the reach has never had.
 
 use std::ops::Range;
 
@@ -12,9 +13,7 @@ use crate::Place;
 
 impl Place {
     fn shares_datum_with(&self, roster: &Roster) -> bool {
-        let plain = |datum: &Datum| datum.to_string().to_lowercase().replace(' ', "");
-        self.datum == roster.annex.datum
-            || self.datum.as_ref().map(plain) == roster.annex.datum.as_ref().map(plain)
+        Datum::are_same(self.datum.as_ref(), roster.annex.datum.as_ref())
     }
 
     /// The epochs whose readings may be compared with the stages.

@@ -142,14 +142,14 @@ fn describe(api: &Api, base: &Base) -> Value {
         },
         "crs": [CRS84],
         "output_formats": ["CoverageJSON"],
-        "parameter_names": parameters(),
+        "parameter_names": parameters("the reach's datum"),
     })
 }
 
-fn parameters() -> Value {
+fn parameters(zero: &str) -> Value {
     json!({ PARAMETER: {
         "type": "Parameter",
-        "observedProperty": { "label": { "en": "River level above the reach's datum" } },
+        "observedProperty": { "label": { "en": format!("River level above {zero}") } },
         "unit": { "label": { "en": "millimetre" }, "symbol": "mm" },
     }})
 }
@@ -266,8 +266,22 @@ async fn series(archive: Archive, query: &Query) -> Answer {
     if epochs.is_empty() {
         return Ok(Cache::Never.on(StatusCode::NO_CONTENT));
     }
+    let first = archive.first_on_the_datum_of(epochs.end - 1);
+    if epochs.start < first && query.datetime.is_some() {
+        let time = timestamp(archive.schedule().tick_ms(first));
+        return Err(Refusal::bad_request(format!(
+            "the reach's datum changed at {time:.3}, and a series has one datum: ask for the spans before \
+             and from then"
+        )));
+    }
+    epochs.start = epochs.start.max(first);
     let parts = coverage(archive, epochs, query.step.ms()?);
     Ok(Cache::Never.on(([(CONTENT_TYPE, COVERAGE_JSON)], in_fallible_parts(parts))))
+}
+
+fn zero_at(archive: &Archive, epoch: Epoch) -> String {
+    let datum = archive.roster_at(epoch).and_then(|it| it.annex.datum.clone());
+    datum.map_or("the gauges' own zero".into(), |it| it.to_string())
 }
 
 /// CoverageJSON lists all the times and then all the levels, so it goes through the epochs twice.
@@ -280,7 +294,7 @@ fn coverage(
     let step_ms = step_ms.unwrap_or(0).max(schedule.period_ms);
     let step_of = |epoch| schedule.tick_ms(epoch) / step_ms;
     let count = epochs.clone().next_back().map_or(0, |it| step_of(it) - step_of(epochs.start) + 1);
-    let [head, middle, tail] = frame(&archive, count);
+    let [head, middle, tail] = frame(&archive, count, &zero_at(&archive, epochs.start));
     let times = list(archive.clone(), epochs.clone(), step_ms, move |_, part| {
         Ok(part.iter().map(|it| format!("\"{:.3}\"", timestamp(schedule.tick_ms(*it)))).collect())
     });
@@ -320,7 +334,7 @@ fn list(
 }
 
 /// The text before the times, between them and the levels, and after the levels.
-fn frame(archive: &Archive, count: u64) -> [String; 3] {
+fn frame(archive: &Archive, count: u64, zero: &str) -> [String; 3] {
     let time = json!({ "type": "TemporalRS", "calendar": "Gregorian" });
     let (mut systems, mut kind, mut axes) =
         (vec![json!({ "coordinates": ["t"], "system": time })], "", String::new());
@@ -330,7 +344,7 @@ fn frame(archive: &Archive, count: u64) -> [String; 3] {
         kind = r#""domainType":"PointSeries","#;
         axes = format!(r#""x":{{"values":[{x}]}},"y":{{"values":[{y}]}},"#);
     }
-    let (reach, systems, parameters) = (archive.reach(), json!(systems), parameters());
+    let (reach, systems, parameters) = (archive.reach(), json!(systems), parameters(zero));
     let coverage = format!(r#""type":"Coverage","id":"{reach}","parameters":{parameters}"#);
     let domain = format!(r#""type":"Domain",{kind}"referencing":{systems}"#);
     let array =

@@ -3,6 +3,7 @@
 //! A witness holds those of the last few epochs, in memory. A relay also keeps them in files.
 
 mod files;
+mod scale;
 mod vouchers;
 
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ pub const RECENT_REPORT_EPOCHS: u64 = 24;
 pub(crate) struct Reports {
     recent: Mutex<BTreeMap<Epoch, Recent>>,
     files: OnceLock<ReportFiles>,
+    known_scale: scale::KnownScale,
     /// Apart from the archive's other changes, which wake every subscriber.
     arrivals: watch::Sender<()>,
     /// Counts the clients that have waited for a sync.

@@ -142,6 +142,35 @@ impl Rosters {
         last?.as_ref()
     }
 
+    /// The level that the reach would sign in epoch `to`, were the river as it was at this level in `from`.
+    ///
+    /// Only changes of the datum count: other tables mend gauges, and leave true levels as they are.
+    /// At each, it is the median over the stations that report on both sides.
+    pub fn converted_mm(&self, level_mm: i32, from: Epoch, to: Epoch) -> Option<i32> {
+        let changes = self.since(0).windows(2).filter(|it| {
+            let is_between = (from < it[1].from_epoch) != (to < it[1].from_epoch);
+            is_between && !Datum::are_same(it[0].annex.datum.as_ref(), it[1].annex.datum.as_ref())
+        });
+        let mut sides = Vec::from_iter(changes.map(|it| [it[0].from_epoch, it[1].from_epoch]));
+        if to < from {
+            sides.as_flattened_mut().reverse();
+        }
+        sides.into_iter().try_fold(level_mm, |level_mm, [from, to]| {
+            let roster = self.at(from);
+            let reporting = roster.stations.iter().filter(|it| !roster.annex.awaits_table(&it.key));
+            let mut levels_mm = Vec::from_iter(reporting.filter_map(|it| {
+                let table = self.table(&it.key, from);
+                self.calibrated_mm(
+                    &it.key,
+                    to,
+                    table.map_or(Some(level_mm), |it| it.stage_mm(level_mm))?,
+                )
+            }));
+            levels_mm.sort_unstable();
+            levels_mm.get(levels_mm.len().saturating_sub(1) / 2).copied()
+        })
+    }
+
     /// What a station reports when its gauge shows this stage. `None` if it awaits its table.
     pub fn calibrated_mm(&self, station: &NodeKey, epoch: Epoch, stage_mm: i32) -> Option<i32> {
         if self.at(epoch).annex.awaits_table(station) {

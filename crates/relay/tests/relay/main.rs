@@ -4,6 +4,7 @@
 mod api;
 mod behind;
 mod by_date;
+mod calibration;
 mod catching_up;
 mod crowds;
 mod doctored;

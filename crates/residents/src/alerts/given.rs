@@ -108,12 +108,33 @@ impl Given {
     }
 
     fn own_alert(&self, settings: &Settings, common: &Common, at: Moment) -> Option<Alert> {
-        let (latest, warning) = (self.course.latest?, self.warning());
+        let warning = self.warning();
+        // With no reading on the stages' datum, a warning stands on its own.
+        let latest =
+            self.course.latest.or(warning.filter(|it| binds(it, settings)).map(|it| it.reading))?;
         let stages = &settings.place.stages;
         let held = warning.and_then(|it| it.stage.as_ref());
         // What a test or an exercise has said is no ground for a real message.
         let before = held.filter(|_| warning.is_some_and(|it| binds(it, settings)));
         let mut stage = self.course.stage(&settings.place);
+        // The reading that reached a stage may be on an earlier datum. The stage keeps its hysteresis.
+        let is_converted = warning.is_some_and(|it| it.reading.epoch < at.datum_from);
+        let is_reached = |it: &&Stage| {
+            before.is_some_and(|before| before == *it || (is_converted && before.name == it.name))
+        };
+        let since = self
+            .course
+            .readings()
+            .filter(|it| warning.is_some_and(|last| last.reading.time_ms <= it.time_ms));
+        let since = Vec::from_iter(since);
+        if let Some(reached) = stages.iter().find(is_reached)
+            && at.datum_from > 0
+            && height(stage) < Some(reached.level_mm)
+            && !since.is_empty()
+            && since.iter().all(|it| is_still_at(reached, settings, *it))
+        {
+            stage = Some(reached);
+        }
         // New settings alone lower no warning: that takes a newer reading.
         let is_lower = |before: &Stage| {
             severity(stage) < Some(before.severity)

@@ -42,7 +42,7 @@ impl Watcher {
     /// Blocks while it reads the disk.
     pub fn step(&mut self, clock_ms: u64, uptime_ms: u64) {
         let Self { given, settings, archive, .. } = self;
-        let (latest, stale_ms) = (archive.latest(), stale_after_ms(archive));
+        let (latest, stale_ms) = (archive.latest_of_known_scale(), stale_after_ms(archive));
         // A reading proves that its time has come, whatever a slow clock says.
         let now_ms = latest.map_or(0, |it| it.time_ms).max(clock_ms);
         let epochs = settings.place.stage_epochs(archive);

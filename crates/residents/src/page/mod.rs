@@ -22,7 +22,7 @@ use axum::{Json, Router};
 use basin_archive::wire::text::Text;
 use basin_archive::wire::{OutcomeJson, Verdict, text};
 use basin_archive::{Cache, Refusal, Segments, Sharing, now_ms};
-use basin_reading::{Epoch, ReachId, Reading};
+use basin_reading::{Epoch, ReachId, Reading, Scale};
 use serde::Serialize;
 
 pub use self::areas::divide;
@@ -71,6 +71,7 @@ struct Settings<'a> {
     steady_mm: u32,
     stages: &'a [Stage],
     stage_epochs: Range<Epoch>,
+    scale: Scale,
     datum: Option<String>,
     usual_mm: Option<[i32; 2]>,
     hysteresis_mm: u32,
@@ -134,6 +135,7 @@ impl Reach {
             steady_mm: STEADY_MM,
             stages: &self.place.stages,
             stage_epochs: self.place.stage_epochs(&self.archive),
+            scale: roster.as_ref().map(|it| it.annex.scale).unwrap_or_default(),
             datum: roster.and_then(|it| Some(it.annex.datum.as_ref()?.to_string())),
             usual_mm: self.place.usual_mm,
             hysteresis_mm: self.place.hysteresis_mm,
@@ -143,18 +145,25 @@ impl Reach {
     }
 
     fn readings(&self) -> Readings {
-        let first_within =
-            |span_ms| self.outcomes(span_ms).find(|it| it.signed_reading().is_some());
-        let [earlier, recent] = [TREND_MS, TURN_MS].map(first_within);
         let (latest, turns) = (self.archive.latest(), self.course().turns().collect());
-        let stage_epochs = self.place.stage_epochs(&self.archive);
+        let first = latest.map_or(0, |it| self.archive.first_on_the_datum_of(it.epoch));
+        let first_within = |span_ms| {
+            self.outcomes(span_ms).find(|it| first <= it.epoch && it.signed_reading().is_some())
+        };
+        let [earlier, recent] = [TREND_MS, TURN_MS].map(first_within);
+        let known = self.archive.latest_of_known_scale().map(|it| it.epoch);
+        let mut stage_epochs = self.place.stage_epochs(&self.archive);
+        if let Some(in_doubt) = latest.filter(|it| Some(it.epoch) > known) {
+            stage_epochs.end = stage_epochs.end.min(in_doubt.epoch);
+        }
         Readings { reach: self.place.reach, latest, earlier, recent, turns, stage_epochs }
     }
 
     /// The feed may still be waiting for earlier epochs, but the page shows the latest at once.
     fn course(&self) -> Course {
+        let latest = self.archive.latest_of_known_scale();
         let epochs = self.place.stage_epochs(&self.archive);
-        let latest = self.archive.latest().filter(|it| epochs.contains(&it.epoch));
+        let latest = latest.filter(|it| epochs.contains(&it.epoch));
         self.given.borrow().course.within(&epochs).with(&self.place, latest)
     }
 

@@ -65,3 +65,26 @@ fn a_warning_stands_until_converted_stages_end_it() {
     relay.learn(130..131, ZERO_MM + CALM_MM);
     assert_eq!(consumer.poll(&mut relay, 130), NONE);
 }
+
+#[test]
+fn a_warning_is_renewed_though_no_reading_is_on_the_stages_datum() {
+    let (mut relay, mut consumer) = (Relay::steady(20), Consumer::default());
+    calibrate(&relay);
+    assert_eq!(consumer.poll(&mut relay, 19), [MAJOR]);
+    relay.restart(&converted(), 20);
+    (20..200).for_each(|minute| assert_eq!(consumer.poll(&mut relay, minute).last(), Some(&MAJOR)));
+}
+
+#[test]
+fn a_stage_keeps_its_hysteresis_across_a_calibration() {
+    let (mut relay, mut consumer) = (Relay::steady(20), Consumer::default());
+    calibrate(&relay);
+    assert_eq!(consumer.poll(&mut relay, 19), [MAJOR]);
+    relay.restart(&converted(), 20);
+    for minute in 20..25 {
+        relay.learn(minute..minute + 1, ZERO_MM + 5950);
+        assert_eq!(consumer.poll(&mut relay, minute), [MAJOR]);
+    }
+    relay.learn(25..26, ZERO_MM + 5850);
+    assert_ne!(consumer.poll(&mut relay, 25), [MAJOR]);
+}

@@ -1,0 +1,93 @@
+//! Up to which reading a relay knows the scale (O11).
+//!
+//! A reading can come before the roster that has calibrated it. So the rosters here give its scale only if
+//! it [fits](Reading::fits_the_scale_of) them, or the witnesses have since confirmed that none is lacking (P2).
+
+use std::sync::{Mutex, OnceLock};
+use std::time::Duration;
+
+use basin_reading::{Datum, Epoch, Outcome, Reading};
+use tokio::time::sleep;
+
+use crate::wire::OutcomeJson;
+use crate::{Archive, RECENT_REPORT_EPOCHS, lock};
+
+const RETRY: Duration = Duration::from_millis(250);
+
+/// The newest reading whose scale is known. It is unset at a server that judges no levels.
+pub(crate) type KnownScale = OnceLock<Mutex<Option<Reading>>>;
+
+impl Archive {
+    /// The first epoch from which levels are measured from the same datum as in this one, without a break.
+    pub fn first_on_the_datum_of(&self, epoch: Epoch) -> Epoch {
+        let Some(own) = self.roster_at(epoch) else { return 0 };
+        let same = self.last_run_of_rosters(|it| {
+            it.from_epoch <= epoch
+                && Datum::are_same(it.annex.datum.as_ref(), own.annex.datum.as_ref())
+        });
+        same.start
+    }
+
+    /// The newest reading that is known to be on the scale of its roster here. So are all earlier ones.
+    pub fn latest_of_known_scale(&self) -> Option<OutcomeJson> {
+        let latest = self.latest()?;
+        let Some(known) = self.held_reports().known_scale.get() else { return Some(latest) };
+        let mut last = *lock(known);
+        let first = last.map_or(0, |it| it.epoch + 1);
+        for epoch in first.max(latest.epoch.saturating_sub(RECENT_REPORT_EPOCHS))..=latest.epoch {
+            let Some(level_mm) = self.outcome(epoch).and_then(Outcome::level_mm) else { continue };
+            let reading = Reading::new(self.reach(), self.schedule(), epoch, level_mm);
+            if reading.fits_the_scale_of(self.bound_mm(epoch, level_mm), last.as_ref()) {
+                last = Some(reading);
+            }
+        }
+        let epoch = advance(known, last?).epoch;
+        Some(if epoch >= latest.epoch {
+            latest
+        } else {
+            self.json(epoch, Some(self.outcome(epoch)?))
+        })
+    }
+
+    /// From this call on, a reading's scale is in doubt until something bears it out. The future asks the
+    /// witnesses whenever nothing else does, and never ends. If no quorum answers, it goes by `has_all_rosters`,
+    /// since a relay that hears few witnesses must still warn of a flood.
+    pub fn confirm_scales<A: Fn() -> F, F: Future<Output = bool>>(
+        &self,
+        has_all_rosters: A,
+    ) -> impl Future<Output = ()> + use<A, F> {
+        self.held_reports().known_scale.get_or_init(Mutex::default);
+        let (archive, mut changes) = (self.clone(), self.changes());
+        async move {
+            loop {
+                let reader = archive.clone();
+                match tokio::task::spawn_blocking(move || reader.latest_in_doubt()).await {
+                    Ok(Some(reading))
+                        if archive.confirm().await.is_some() || has_all_rosters().await =>
+                    {
+                        archive
+                            .held_reports()
+                            .known_scale
+                            .get()
+                            .map(|known| advance(known, reading));
+                        archive.signal_change();
+                    }
+                    Ok(None) => _ = changes.changed().await,
+                    _ => sleep(RETRY).await,
+                }
+            }
+        }
+    }
+
+    /// The newest reading, if its scale is not known.
+    fn latest_in_doubt(&self) -> Option<Reading> {
+        let latest = self.latest()?.signed_reading()?.reading;
+        self.latest_of_known_scale().is_none_or(|it| it.epoch < latest.epoch).then_some(latest)
+    }
+}
+
+fn advance(known: &Mutex<Option<Reading>>, reading: Reading) -> Reading {
+    let mut known = lock(known);
+    known.take_if(|it| it.epoch < reading.epoch);
+    *known.get_or_insert(reading)
+}

@@ -1,0 +1,89 @@
+//! Flood alerts across a calibration, with flood stages that nobody has converted.
+
+use basin_protocol::roster::{Calibration, Table};
+use basin_reading::{Epoch, Report, SignedReport};
+
+use crate::rig::*;
+
+const ZERO_MM: i32 = 300_000;
+
+/// The witnesses know of no calibration yet.
+fn with_stages() -> Rig {
+    let mut rig = Rig::of(Group::unhurried(), 3, 1);
+    let example = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/residents.toml");
+    rig.config.residents = Some(example.into());
+    rig.start(0..1);
+    rig
+}
+
+/// The gauges' zeros differ, and their median is at [`ZERO_MM`].
+fn calibrate(rig: &mut Rig, from_epoch: Epoch) {
+    let tables = (1..=30).map(|number| {
+        let zero_mm = ZERO_MM + 40 * (i32::from(number) - 15);
+        (identity(number).key(), Table::try_from(vec![(0, zero_mm), (1, zero_mm + 1)]).ok())
+    });
+    let (datum, tables) = ("NAVD88".to_owned().try_into().ok(), tables.collect());
+    rig.amend(from_epoch, Calibration { datum, tables, ..Calibration::default() }.into());
+}
+
+async fn feed(relay: &RunningRelay) -> String {
+    let answer = client().get(&relay.http, "/alerts.atom").await;
+    answer.map(|it| String::from_utf8_lossy(&it.body).into()).unwrap_or_default()
+}
+
+#[tokio::test]
+async fn a_relay_converts_its_flood_stages_to_a_new_datum() {
+    let mut rig = with_stages();
+    let (relay, first) = (rig.relay(), rig.first_epoch);
+    let calm = rig.group.reading_of(first, 1000);
+    rig.witnesses[0].record(&[calm]);
+    relay.until_holding(calm).await;
+    calibrate(&mut rig, first + 1);
+    rig.witnesses[0].learn(&rig.rosters);
+    let levels = (first + 1..).zip([1000, 2999, 5999]);
+    let readings = levels.map(|(epoch, mm)| rig.group.reading_of(epoch, ZERO_MM + mm));
+    rig.witnesses[0].record(&Vec::from_iter(readings));
+    eventually("a warning", async || feed(&relay).await.contains("<entry>")).await;
+    let feed = feed(&relay).await;
+    assert!(!feed.contains("Major") && !feed.contains("watch"), "{feed}");
+
+    let series = async |query: &str| {
+        let path = format!("/v1/edr/collections/levels/locations/r07{query}");
+        String::from_utf8_lossy(&client().get(&relay.http, &path).await.unwrap().body).into_owned()
+    };
+    assert!(series("?datetime=../..").await.contains("datum changed"));
+    assert!(series("").await.contains("above NAVD88"));
+}
+
+#[tokio::test]
+async fn a_reading_that_comes_before_its_calibration_is_not_judged_by_the_old_stages() {
+    let mut rig = with_stages();
+    let (relay, first) = (rig.relay(), rig.first_epoch);
+    let calm = Vec::from_iter((first..first + 3).map(|it| rig.group.reading_of(it, 1000)));
+    rig.witnesses[0].record(&calm);
+    let is_judged =
+        async || relay.archive.latest_of_known_scale().is_some_and(|it| it.epoch == first + 2);
+    eventually("the witness confirms the scale", is_judged).await;
+    rig.witnesses.clear();
+    eventually("the witness is gone", async || relay.metric("basin_relay_witnesses_heard") == 0)
+        .await;
+    relay.archive.record(&[rig.group.reading_of(first + 3, ZERO_MM + 1000)]).unwrap();
+    // The alerts take a step at each change, and nothing shows a step that raises none.
+    tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+    assert!(!feed(&relay).await.contains("<entry>"));
+}
+
+#[tokio::test]
+async fn reports_that_were_taken_before_a_calibration_was_known_count_no_more() {
+    let mut rig = with_stages();
+    let (relay, epoch, station) = (rig.relay(), rig.group.now(), identity(1));
+    let (charter, scale) = (rig.rosters.charter().scope.0, Default::default());
+    let signature =
+        station.sign(Report { charter, epoch, level_mm: 1000, scale }.message().as_bytes());
+    let report = SignedReport { station: station.key(), level_mm: 1000, signature };
+    relay.archive.publish_reports(epoch, &[report]);
+    relay.archive.save_reports().unwrap();
+    calibrate(&mut rig, epoch);
+    rig.witnesses[0].learn(&rig.rosters);
+    eventually("the report is dropped", async || relay.archive.reports(epoch).is_empty()).await;
+}
