@@ -150,6 +150,13 @@ fn o14_a_permit_of_a_dropped_roster_holds_up_no_reading() {
     assert_eq!(world.roster_at(permitted).generation, 1);
     world.heal_network();
     let mut recovery = world.sign_recovery(&evidence, &[]).unwrap();
+    // As after a fork, the signer knows that it undoes that roster.
+    recovery
+        .draft
+        .recovery
+        .seen
+        .push(basin_protocol::roster::Recovery::id_of(world.roster_at(permitted)));
+    recovery.amendment = recovery.draft.sign(&[&world.authority]).unwrap();
     world.carry_out(&mut recovery).unwrap();
     assert_history_is_whole(&mut world);
     assert!(world.history.is_undecided(permitted));
