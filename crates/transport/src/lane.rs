@@ -71,6 +71,14 @@ impl Queue {
         self.messages.iter().any(|it| it.bytes == bytes)
     }
 
+    /// Drops a message that is the same, and returns whether there was one.
+    pub fn drop_copy_of(&mut self, lane: Lane, bytes: &Bytes) -> bool {
+        let at = self.messages.iter().position(|it| it.lane == lane && it.bytes == bytes);
+        at.and_then(|at| self.messages.remove(at))
+            .inspect(|_| self.held_bytes -= bytes.len())
+            .is_some()
+    }
+
     pub fn exceeds(&self, room: Room) -> bool {
         self.messages.len() > room.messages || self.held_bytes > room.bytes
     }

@@ -5,7 +5,7 @@
 //! lost connection had not got acknowledged. What its streams had not delivered is lost with it:
 //! [`Event::Connected`] tells the machine to repeat.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use basin_protocol::machine::{MAX_MESSAGE_BYTES, Peer};
@@ -20,10 +20,13 @@ use crate::envelope::{Content, Id};
 use crate::lane::{Message, PerLane, Queue, Read, Room};
 use crate::lobby::Seat;
 use crate::session::{Ending, Session};
-use crate::{Contact, Cost, Shared};
+use crate::{Contact, Cost, MAX_PACKET_BYTES, Shared};
 
 /// How long a bulk message waits for a connection, or for room on it.
 const BULK_LIFETIME: Duration = Duration::from_secs(15);
+
+/// Time for a crowd's queue to empty, and for a new connection to time its path by itself.
+const NEAR_BY_MEMORY: Duration = Duration::from_secs(60);
 
 /// A witness chooses its own trouble, and could otherwise fill the log by changing it.
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
@@ -58,6 +61,8 @@ pub struct Link {
     dialler: Option<Box<Dialler>>,
     /// One that this node dialled and one that it accepted, at most. The newest is last.
     sessions: Vec<Session>,
+    /// The peer's address, if the last connection that ended had a near path to it.
+    was_near: Option<IpAddr>,
     /// The machine has yet to hear that the link is up.
     is_news: bool,
     inboxes: PerLane<Queue>,
@@ -82,6 +87,7 @@ impl Link {
             peer: None,
             dialler: None,
             sessions: Vec::new(),
+            was_near: None,
             is_news: false,
             inboxes: PerLane::default(),
             outboxes: PerLane::default(),
@@ -152,6 +158,7 @@ impl Link {
     }
 
     pub fn change_path(&mut self, now: Instant) {
+        self.was_near = None;
         self.sessions.iter_mut().for_each(|session| session.change_path(now));
         self.dialler.iter_mut().for_each(|dialler| dialler.change_path(now));
         self.due_at = Some(now);
@@ -192,13 +199,19 @@ impl Link {
         // L5: the rules repeat what has had no effect, and so would fill the outbox faster than it empties.
         let is_slowed =
             lane == Lane::Bulk && self.sessions.last().is_some_and(Session::is_congested);
-        if is_slowed && self.outboxes.bulk.holds(&bytes) {
+        // A short one goes anyway, since it costs no more than the next probe.
+        let is_a_copy = |it: &Message| it.bytes == bytes && now < it.since + self.period / 2;
+        let is_under_way = bytes.len() > MAX_PACKET_BYTES / 2
+            && self.sessions.last().is_some_and(|it| it.resending().any(is_a_copy));
+        if is_under_way || (is_slowed && self.outboxes.bulk.holds(&bytes)) {
             return 1;
         }
         let room = self.limits().outbox;
         self.due_at = Some(now);
+        // Nor do the repeats of a whole outage all leave at the moment when the peer is back.
+        let is_a_repeat = !self.is_connected() && self.outboxes.of(lane).drop_copy_of(lane, &bytes);
         self.outboxes.of(lane).push(Message { bytes, lane, since: now });
-        self.outboxes.of(lane).drop_excess(room)
+        u64::from(is_a_repeat) + self.outboxes.of(lane).drop_excess(room)
     }
 
     /// Of its connections, its knocks and its handshake.
@@ -240,10 +253,12 @@ impl Link {
     }
 
     /// Takes a connection whose peer has just proved this key.
-    pub fn adopt(&mut self, session: Session, shared: &mut Shared, now: Instant) {
+    pub fn adopt(&mut self, mut session: Session, shared: &mut Shared, now: Instant) {
         debug!(reach = %shared.settings.reach, peer = self.name(), "connected");
         shared.out.counters.connections += 1;
         self.forget(|older| older.is_dialled() == session.is_dialled());
+        let was_near = self.was_near == Some(session.address().ip());
+        session.near_until = was_near.then(|| now + NEAR_BY_MEMORY);
         self.sessions.reserve_exact(1);
         self.sessions.push(session);
         self.dialler.iter_mut().for_each(|dialler| dialler.rest());
@@ -252,14 +267,19 @@ impl Link {
 
     /// Drops connections without a word to the peer.
     fn forget(&mut self, is_over: impl FnMut(&mut Session) -> bool) {
-        for mut session in self.sessions.extract_if(.., is_over) {
-            self.outboxes.urgent.put_back(session.take_undelivered());
+        for mut session in Vec::from_iter(self.sessions.extract_if(.., is_over)) {
+            self.keep_for_the_next(&mut session);
         }
+    }
+
+    fn keep_for_the_next(&mut self, ended: &mut Session) {
+        self.was_near = (!ended.is_far()).then(|| ended.address().ip());
+        self.outboxes.urgent.put_back(ended.take_undelivered());
     }
 
     fn end(&mut self, at: usize, ending: &Ending, shared: &mut Shared, now: Instant) {
         let mut session = self.sessions.remove(at);
-        self.outboxes.urgent.put_back(session.take_undelivered());
+        self.keep_for_the_next(&mut session);
         // The reason may be the peer's own words.
         let why: String = ending.to_string().escape_debug().take(200).collect();
         if self.is_caller() {

@@ -6,12 +6,15 @@ const WANTS_ACK: u8 = 1;
 const HAS_ACK: u8 = 2;
 const HAS_TOKEN: u8 = 4;
 const HAS_PLACE: u8 = 8;
+const IS_NEAR: u8 = 16;
 
 pub const MAX_BYTES: usize = 1 + (4 + size_of::<u128>()) + size_of::<u64>() + 1;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Header {
     pub wants_ack: bool,
+    /// The sender has timed a round trip that no radio could make.
+    pub is_near: bool,
     pub ack: Option<Ack>,
     /// From a [`Challenge`](crate::envelope::Content::Challenge).
     pub token: Option<u64>,
@@ -39,6 +42,9 @@ impl Header {
     pub fn encode(self, row: &[u8]) -> Vec<u8> {
         let mut out = Vec::with_capacity(MAX_BYTES + row.len());
         out.put_u8(if self.wants_ack { WANTS_ACK } else { 0 });
+        if self.is_near {
+            out[0] |= IS_NEAR;
+        }
         if let Some(Ack { newest_low_bits, missing, delay_ms }) = self.ack {
             let length = size_of::<u128>() - missing.leading_zeros() as usize / 8;
             out[0] |= HAS_ACK;
@@ -61,7 +67,11 @@ impl Header {
     /// Leaves the row in `plain`.
     pub fn decode(plain: &mut impl Buf) -> Option<Self> {
         let flags = plain.try_get_u8().ok()?;
-        let mut header = Self { wants_ack: flags & WANTS_ACK != 0, ..Self::default() };
+        let mut header = Self {
+            wants_ack: flags & WANTS_ACK != 0,
+            is_near: flags & IS_NEAR != 0,
+            ..Self::default()
+        };
         if flags & HAS_ACK != 0 {
             let newest_low_bits = plain.try_get_u16().ok()?;
             let (delay_ms, length) = (plain.try_get_u8().ok()?, plain.try_get_u8().ok()?);
@@ -89,6 +99,7 @@ mod tests {
     fn the_longest_header_comes_back_whole_and_no_part_of_it_decodes() {
         let header = Header {
             wants_ack: true,
+            is_near: true,
             ack: Some(Ack { newest_low_bits: 513, missing: u128::MAX - 1, delay_ms: 40 }),
             token: Some(77),
             place: Some(Place { index: 6, count: 7 }),

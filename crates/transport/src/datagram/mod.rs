@@ -29,6 +29,10 @@ use crate::lane::{Message, Queue, Room};
 
 /// A longer message goes by QUIC's stream, as do all while so much is unacknowledged (B2).
 pub const MAX_BURST_BYTES: usize = burst::ROOM.bytes;
+/// On a shorter path a retransmission is quick, and the link is no cellular modem.
+pub const FAR_ROUND_TRIP: Duration = Duration::from_millis(15);
+/// A radio's jitter adds less to its round trip.
+const SHORTEST_QUEUE: Duration = Duration::from_millis(80);
 /// An acknowledgement waits so long for a reply to ride on, and for the rest of its burst.
 const ACK_DELAY: Duration = Duration::from_millis(32);
 /// A peer that has been quiet for so long is asked to acknowledge the next burst, whatever its lane.
@@ -48,6 +52,9 @@ pub(crate) struct Datagrams {
     acked_at: Instant,
     /// To be shown in the next packet.
     token: Option<u64>,
+    /// Whether QUIC has timed the path as near, and whether the peer says that it has.
+    pub is_near_by_quic: bool,
+    is_near_by_the_peer: bool,
 }
 
 /// The sealed packets of one burst.
@@ -70,6 +77,8 @@ impl Datagrams {
             ack_owed_since: None,
             acked_at: now,
             token: None,
+            is_near_by_quic: false,
+            is_near_by_the_peer: false,
         })
     }
 
@@ -88,7 +97,7 @@ impl Datagrams {
         if !is_new {
             return None;
         }
-        self.heard_at = now;
+        (self.heard_at, self.is_near_by_the_peer) = (now, header.is_near);
         self.unacknowledged.note_peer_is_alive();
         if let Some(Ack { newest_low_bits, missing, delay_ms }) = header.ack {
             let newest = number_near(self.sealer.newest(), newest_low_bits)?;
@@ -106,8 +115,33 @@ impl Datagrams {
         header.token
     }
 
-    pub fn round_trip(&self) -> Duration {
-        self.unacknowledged.round_trip()
+    /// A crowd's handshakes stand in a queue, and so do most of a witness's packets, which leave in bursts.
+    /// So one quick round trip at either end will do. Otherwise needless repairs would keep that queue full.
+    pub fn is_near(&self) -> bool {
+        self.is_timed_as_near()
+            || self.is_near_by_the_peer
+            || self.unacknowledged.round_trip() < FAR_ROUND_TRIP
+    }
+
+    /// Whether most packets stand in a queue, which a repair would only lengthen (L5).
+    pub fn is_queued(&self, least_by_quic: Duration) -> bool {
+        let least = least_by_quic.min(self.unacknowledged.least_round_trip());
+        self.unacknowledged.round_trip() > least + least.max(SHORTEST_QUEUE)
+    }
+
+    fn is_timed_as_near(&self) -> bool {
+        self.is_near_by_quic || self.unacknowledged.least_round_trip() < FAR_ROUND_TRIP
+    }
+
+    /// The dialler is on another network.
+    pub fn time_anew(&mut self, now: Instant) {
+        (self.is_near_by_quic, self.is_near_by_the_peer) = (false, false);
+        self.unacknowledged.time_anew(now);
+    }
+
+    /// The messages that are being sent until they are acknowledged.
+    pub fn resending(&self) -> impl Iterator<Item = &Message> {
+        self.unacknowledged.messages().filter(|it| it.lane.is_resent())
     }
 
     pub fn read(&mut self) -> Option<Message> {
@@ -152,7 +186,8 @@ impl Datagrams {
             let delay_ms = (now - since).as_millis().try_into().unwrap_or(u8::MAX);
             Ack { newest_low_bits: newest as u16, missing, delay_ms }
         });
-        self.sealer.seal(&Header { ack, token: self.token.take(), ..header }.encode(row))
+        let is_near = self.is_timed_as_near();
+        self.sealer.seal(&Header { ack, is_near, token: self.token.take(), ..header }.encode(row))
     }
 
     /// Packets that are due again, and one for what has found no burst to ride on.

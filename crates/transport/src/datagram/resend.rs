@@ -55,6 +55,9 @@ pub struct Unacknowledged {
     packets: Vec<Packet>,
     /// The last few, newest first. Never empty.
     round_trips: VecDeque<Duration>,
+    /// The least that the datagrams have certainly taken on this path.
+    least_round_trip: Duration,
+    resent_at: Option<Instant>,
     probe_at: Option<Instant>,
     probes: u32,
     /// Those since the peer's last packet of any kind.
@@ -65,7 +68,16 @@ pub struct Unacknowledged {
 impl Unacknowledged {
     pub fn new(round_trip: Duration, retries: Retries) -> Self {
         let (packets, round_trips) = (Vec::new(), [round_trip].into());
-        Self { packets, round_trips, probe_at: None, probes: 0, silent_probes: 0, retries }
+        Self {
+            packets,
+            round_trips,
+            least_round_trip: Duration::MAX,
+            resent_at: None,
+            probe_at: None,
+            probes: 0,
+            silent_probes: 0,
+            retries,
+        }
     }
 
     /// Stalls and losses only ever lengthen a sample, and would spoil a mean for many epochs. So
@@ -74,6 +86,18 @@ impl Unacknowledged {
         let mut sorted = Vec::from(self.round_trips.clone());
         sorted.sort_unstable();
         sorted[sorted.len() / 3].min(LONGEST_ROUND_TRIP)
+    }
+
+    pub fn least_round_trip(&self) -> Duration {
+        self.least_round_trip
+    }
+
+    pub fn time_anew(&mut self, now: Instant) {
+        (self.least_round_trip, self.resent_at) = (Duration::MAX, Some(now));
+    }
+
+    pub fn messages(&self) -> impl Iterator<Item = &Message> {
+        self.packets.iter().flat_map(|it| &*it.messages)
     }
 
     pub fn bytes(&self) -> usize {
@@ -119,7 +143,12 @@ impl Unacknowledged {
         let arrived = self.packets.extract_if(.., |it| window.has(it.number) == Some(true));
         let Some(sent_at) = arrived.map(|packet| packet.first_sent_at).min() else { return };
         self.round_trips.truncate(KEPT_ROUND_TRIPS - 1);
-        self.round_trips.push_front(now.saturating_duration_since(sent_at + delay));
+        let sample = now.saturating_duration_since(sent_at + delay);
+        self.round_trips.push_front(sample);
+        // The peer may count its delay from the copy of an earlier packet, which shortens the sample.
+        let is_exact = self.resent_at.is_none_or(|at| at + LONGEST_ROUND_TRIP / 2 < sent_at);
+        let at_most = if is_exact { sample } else { now.saturating_duration_since(sent_at) };
+        self.least_round_trip = self.least_round_trip.min(at_most);
         let round_trip = self.round_trip();
         for packet in self.packets.iter_mut().filter(|it| it.number < window.newest) {
             // It may only have been overtaken.
@@ -152,7 +181,7 @@ impl Unacknowledged {
         let mut due = Vec::new();
         for packet in &mut self.packets {
             if packet.resend_at.take_if(|at| *at <= now).is_some() {
-                packet.sent_at = now;
+                (packet.sent_at, self.resent_at) = (now, Some(now));
                 due.push(packet.sealed.clone());
             }
         }

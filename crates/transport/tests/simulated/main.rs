@@ -7,3 +7,4 @@ mod dialling;
 mod floods;
 mod links;
 mod net;
+mod queues;
