@@ -2,11 +2,13 @@
 //!
 //! It writes nothing and listens on no port, so it is safe beside a running daemon.
 
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use basin_cluster::{Role, add_kept_rosters};
 use basin_node::config::{check_address, read_toml};
+use basin_node::files::check_claim;
 use basin_node::keys::{load_identity, load_pin, pin_path};
 use basin_node::{CharterFile, Charters, Home, SensorConfig, StationConfig, Trace, WitnessConfig};
 use basin_protocol::roster::Rosters;
@@ -71,7 +73,8 @@ impl Kind {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let mut invalid = 0;
+    // A closed pipe must not hide a later file's errors.
+    let (mut invalid, mut said) = (0, Ok(()));
     for path in &args.files {
         let (file, mut findings) = (path.display(), Findings::default());
         let kind = args.kind.map_or_else(|| Kind::of(path), Ok);
@@ -84,13 +87,16 @@ pub fn run(args: Args) -> Result<()> {
             .for_each(|it| note(format_args!("{file}: error: {}", it.trim_end())));
         match kind.ok().filter(|_| findings.errors.is_empty()) {
             Some(kind) => {
-                say(format_args!("{file}: valid ({})", format!("{kind:?}").to_lowercase()))?
+                said = said.and(say(format_args!(
+                    "{file}: valid ({})",
+                    format!("{kind:?}").to_lowercase()
+                )))
             }
             None => invalid += 1,
         }
     }
     ensure!(invalid == 0, "not valid: {invalid} of {} files", args.files.len());
-    Ok(())
+    said
 }
 
 /// Fails with all that is wrong.
@@ -142,6 +148,13 @@ impl Findings {
         if let SensorConfig::Trace { path, .. } = &config.sensor {
             self.of("sensor.path", Trace::load(path));
         }
+        if let SensorConfig::Command(sensor) = &config.sensor {
+            self.of(
+                "sensor.command",
+                sensor.command.iter().take(1).try_for_each(|it| check_program(it, &sensor.dir)),
+            );
+        }
+        self.of("pid_file", config.pid_file.as_deref().map_or(Ok(()), check_place));
         for (file, _) in sandbox::sensor_files(&config.sensor) {
             self.of("sensor", sandbox::check_visible(path, &file));
         }
@@ -152,6 +165,7 @@ impl Findings {
     }
 
     fn witness(&mut self, config: &WitnessConfig) {
+        self.of("pid_file", config.pid_file.as_deref().map_or(Ok(()), check_place));
         self.node(config.home(), "charters", &config.charters, Some(config));
     }
 
@@ -224,6 +238,20 @@ impl Findings {
         for reach in &reaches {
             self.of("pin_dir", load_pin(&config.pin_dir.join(format!("{reach}.pem"))));
         }
+        self.of("pid_file", check_place(&config.pid_file));
+        for charter in sound.iter().map(Rosters::charter) {
+            let (reach, data) = (charter.reach, config.data_dir.join(charter.reach.to_string()));
+            for (key, dir, kind) in [
+                ("data_dir", &data, "charter"),
+                ("pin_dir", &config.pin_dir, &format!("{reach}.charter")),
+            ] {
+                self.of(
+                    key,
+                    check_claim(dir, kind, charter.scope)
+                        .with_context(|| format!("cannot use {}", dir.display())),
+                );
+            }
+        }
         if let Some(file) = &config.residents {
             self.of("residents", sandbox::check_visible(path, file));
             let loaded = basin_residents::Config::load(file, &reaches).map_err(Into::into);
@@ -254,7 +282,30 @@ impl Findings {
 
 /// A daemon makes the directory if it is not there.
 fn check_dir(dir: &Path) -> Result<()> {
-    let nearest = dir.ancestors().find(|it| it.exists()).unwrap_or(Path::new("."));
+    let nearest =
+        dir.ancestors().find(|it| it.exists() || it.is_symlink()).unwrap_or(Path::new("."));
     ensure!(nearest.is_dir(), "{} is not a directory", nearest.display());
+    Ok(())
+}
+
+/// Whether a file could be written there.
+fn check_place(file: &Path) -> Result<()> {
+    ensure!(!file.is_dir(), "{} is a directory", file.display());
+    file.parent().map_or(Ok(()), check_dir)
+}
+
+/// A name without a slash is looked for in `PATH`.
+fn check_program(program: &str, dir: &Path) -> Result<()> {
+    let dirs = match program.contains('/') {
+        true => vec![dir.into()],
+        false => Vec::from_iter(std::env::split_paths(
+            &std::env::var_os("PATH").unwrap_or("/bin:/usr/bin".into()),
+        )),
+    };
+    let mut files = dirs.iter().flat_map(|it| it.join(program).metadata());
+    ensure!(
+        files.any(|it| it.is_file() && it.permissions().mode() & 0o111 != 0),
+        "{program} is no program that can be run"
+    );
     Ok(())
 }

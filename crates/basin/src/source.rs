@@ -95,6 +95,11 @@ impl SourceArgs {
         Ok(join_all(reaches.into_iter().map(Reach::with_proven_key)).await)
     }
 
+    /// The directory, unless it is a server.
+    pub fn dir(&self) -> Option<&Path> {
+        Some(Path::new(&self.source)).filter(|it| it.is_dir())
+    }
+
     pub async fn one_keyed_reach(&self) -> Result<(Reach, GroupKey)> {
         let reaches = <[Reach; 1]>::try_from(self.reaches().await?);
         let [reach] = reaches.ok().context("there are several reaches: name one with --reach")?;
@@ -169,9 +174,11 @@ impl Reach {
             |address: String| Server { name: address.clone(), address, role: Some(Role::Relay) };
         let relays = Vec::from_iter(enrolment.into_iter().flat_map(|it| it.relays).map(relay));
         let of_charter = async |(id, known)| {
-            let pin = pin_path(&dir.join("identity.key"), id);
+            // As a node, a relay and a desk keep it.
+            let pins =
+                [format!("identity.{id}.pem"), format!("pins/{id}.pem"), format!("{id}.pem")];
             let rosters = follow_rosters(&client, known, &[]).await;
-            let trust = Trust::Pins(vec![pin]);
+            let trust = Trust::Pins(pins.map(|it| dir.join(it)).into());
             let (schedule, servers) =
                 (rosters.schedule(), [members_now(&rosters), relays.clone()].concat());
             Self { id, schedule, servers, rosters: Some(rosters), trust }

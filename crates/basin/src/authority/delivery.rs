@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use basin_protocol::orders::{List, Order, StepState, Wait};
-use basin_protocol::roster::Amendment;
+use basin_protocol::roster::{Amendment, Basis};
 use basin_protocol::statement::Signed;
 
 use super::courier::Courier;
@@ -75,7 +75,7 @@ impl<'a> Delivery<'a> {
         for &index in wanted {
             note(format_args!("{reach}: ordered to {}", self.describe(courier, index)));
         }
-        let mut told_of = 0;
+        let mut told_of = Vec::new();
         loop {
             let hearsay = courier.ask().await?;
             let progress = courier.state().orders;
@@ -113,9 +113,10 @@ impl<'a> Delivery<'a> {
                 return Ok(made);
             }
             // That wait may take days, and a stolen station's share cannot be left so long untold.
-            if awaits_somebody && made.len() > told_of {
-                tell_of_old_shares(courier, &made[told_of..]).await?;
-                told_of = made.len();
+            let untold = Vec::from_iter(made.into_iter().filter(|it| !told_of.contains(it)));
+            if awaits_somebody && !untold.is_empty() {
+                tell_of_old_shares(courier, &untold).await?;
+                told_of.extend(untold);
             }
             courier.pause(&format!("its orders ({})", waits.join("; ")), &hearsay).await?;
         }
@@ -142,8 +143,8 @@ impl<'a> Delivery<'a> {
         let change = &self.order.statement.steps[index].change;
         let later = courier.register.rosters().since(self.planned_at + 1).iter();
         let later = Vec::from_iter(later.filter_map(|it| it.amendment.as_ref()));
-        let is_own =
-            |it: &Amendment| it.origin().is_some_and(|it| it.0 == self.order.statement.number);
+        // A signer that was restored from a backup may give a second list the same number.
+        let is_own = |it: &Amendment| matches!(&it.basis, Basis::Enacted(warrant, _) if warrant.list.signature == self.order.signature);
         // What another list has done, and a third has undone, is still to be done.
         let stands = |at: usize| !later[at + 1..].iter().any(|it| displaces(&it.change, change));
         let mut alike = later.iter().enumerate().filter(|(_, it)| it.change == *change);
@@ -195,5 +196,32 @@ impl<'a> Delivery<'a> {
             *is_told = true;
         }
         Ok((line, since.elapsed()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use basin_protocol::orders::rehearsal::enact;
+    use basin_protocol::roster::Change;
+
+    use super::*;
+    use crate::authority::fixture::{AUTHORITY, DATE, amended, identity};
+
+    #[tokio::test]
+    async fn a_change_that_another_list_made_counts_only_while_it_stands() {
+        let (mut rosters, authority) = (amended(Change::DeltaMs(100)), identity(AUTHORITY));
+        let steps = vec![Change::DeltaMs(100).into()];
+        let list = List { number: 1, expires_ms: 7, steps, without: Default::default() };
+        let order = Signed::new(list, rosters.charter().scope, &authority);
+        let hearsay = Hearsay::new(rosters.newest().witness_quorum(), Vec::new());
+        let is_made = |rosters: &basin_protocol::roster::Rosters| {
+            let courier = Courier::unasked(rosters.clone().into(), Duration::ZERO);
+            matches!(Delivery::new(&order, 0).stage(&courier, &hearsay, 0), Stage::Dated(1))
+        };
+        assert!(is_made(&rosters));
+        let (back, witnesses) = (Change::DeltaMs(150), [11, 12, 13].map(identity));
+        let back = enact(rosters.newest(), DATE + 9, back, &authority, &witnesses).unwrap();
+        rosters.add(&back, 0).unwrap();
+        assert!(!is_made(&rosters));
     }
 }

@@ -40,14 +40,25 @@ impl Draft {
         takes_back || self.retires || !self.fresh.is_empty()
     }
 
-    /// What is left `now` of the orders that were unfinished `before` this draft, and that it repeated.
-    pub fn earlier_orders(&self, before: &Standing, now: &Standing) -> Option<List> {
-        let mut earlier = before.unfinished.clone().filter(|_| !self.cancels)?;
-        let left = now.unfinished_steps();
-        earlier
-            .steps
-            .retain(|old| left.iter().any(|it| calibrations::is_part_of(&old.change, &it.change)));
-        Some(earlier)
+    /// The list that is live `now`, without what this draft asked for. That may be a later list, which
+    /// repeats it. A calibration that was unfinished `before`, and was joined to a new one, stays.
+    pub fn withdrawn_from(&self, before: &Standing, now: &Standing) -> Option<List> {
+        let mut rest = now.unfinished.clone()?;
+        let is_asked = |step: &mut Step| {
+            self.fresh
+                .iter()
+                .any(|it| calibrations::is_part_of(&self.list.steps[*it].change, &step.change))
+        };
+        let asked = Vec::from_iter(rest.steps.extract_if(.., is_asked).map(|it| it.change));
+        let was_joined = |old: &&Step| {
+            asked.iter().any(|it| old.change != *it && calibrations::is_part_of(&old.change, it))
+        };
+        rest.steps.extend(before.unfinished_steps().iter().filter(was_joined).cloned());
+        let earlier = before.unfinished_erasure().filter(|_| !self.cancels);
+        rest.without.retain(|key| {
+            !self.list.without.contains(key) || earlier.is_some_and(|it| it.contains(key))
+        });
+        Some(rest)
     }
 }
 
@@ -76,7 +87,7 @@ pub fn draft(
     if let Some(last) = last.filter(|_| !kept.is_empty() || standing.unfinished_erasure().is_some())
     {
         drafter.wishes.splice(..0, kept.iter().map(|it| (None, unfinished[*it].clone())));
-        drafter.without.extend(&last.without);
+        drafter.without.extend(standing.unfinished_erasure().into_iter().flatten());
         expires_ms = expires_ms.max(last.expires_ms);
     }
     let number = standing.last_number.saturating_add(1 + u64::from(cancels) * NUMBERS_SKIPPED);

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use basin_protocol::health::State;
 use basin_protocol::orders::{List, Step};
+use basin_protocol::roster::EntryId;
 use basin_reading::NodeKey;
 
 use super::draft::leaver;
@@ -31,8 +32,8 @@ pub struct Standing {
     /// How many stations gave no report in the last epoch. That shows a death before its link ends.
     pub unheard: usize,
     pub is_resharing: bool,
-    /// Whether a sharing is left that is to be erased.
-    pub has_old_shares: bool,
+    /// The oldest sharing, if that is to be erased.
+    pub old_sharing: Option<EntryId>,
 }
 
 impl Standing {
@@ -54,7 +55,7 @@ impl Standing {
     pub fn unfinished_erasure(&self) -> Option<&BTreeSet<NodeKey>> {
         let list = self.unfinished.as_ref().filter(|it| !it.without.is_empty())?;
         let has_a_leaver = list.steps.iter().any(|it| leaver(&it.change).is_some());
-        (self.has_old_shares || has_a_leaver).then_some(&list.without)
+        (self.old_sharing.is_some() || has_a_leaver).then_some(&list.without)
     }
 
     pub fn unfinished_steps(&self) -> &[Step] {

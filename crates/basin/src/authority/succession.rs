@@ -5,9 +5,10 @@
 
 use anyhow::{Result, ensure};
 use basin_protocol::orders::List;
-use basin_protocol::roster::Change;
+use basin_protocol::roster::{Change, EntryId};
 use serde::{Deserialize, Serialize};
 
+use super::courier::Courier;
 use super::draft::displaces;
 use super::register::Register;
 use super::standing::Standing;
@@ -21,15 +22,29 @@ pub struct Succession {
     planned_after: Option<u64>,
     /// The unfinished steps that the plan left out on purpose.
     pub taken_back: Vec<Change>,
+    /// The sharing that a `retire` would have erased, if the plan takes that back.
+    spared: Option<EntryId>,
+    /// The unfinished steps that the plan repeats, and whether it repeats a `retire`.
+    repeated: Vec<Change>,
+    repeats_a_retire: bool,
 }
 
 impl Succession {
     pub fn of(standing: &Standing, list: &List, cancels_all: bool) -> Self {
-        let taken_back = left_out(standing, list).cloned().collect();
-        Self { planned_after: (!cancels_all).then_some(standing.last_number), taken_back }
+        let taken_back = Vec::from_iter(left_out(standing, list).cloned());
+        let unfinished = standing.unfinished_steps().iter().map(|it| it.change.clone());
+        let repeats = standing.unfinished_erasure().map(|it| it.is_subset(&list.without));
+        Self {
+            planned_after: (!cancels_all).then_some(standing.last_number),
+            repeated: unfinished.filter(|it| !taken_back.contains(it)).collect(),
+            taken_back,
+            spared: standing.old_sharing.filter(|_| repeats == Some(false)),
+            repeats_a_retire: repeats == Some(true),
+        }
     }
 
-    /// Refuses a list that would cancel orders of which its plan knew nothing.
+    /// Refuses a list that would cancel orders of which its plan knew nothing, or bring back any that
+    /// have been cancelled since.
     pub fn check_before(
         &self,
         register: &Register,
@@ -45,12 +60,28 @@ impl Succession {
             register.reach(),
             cancelled.join(", and to ")
         );
+        let last = standing.last_number;
+        let stands =
+            |change: &Change| standing.unfinished_steps().iter().any(|it| it.change == *change);
+        let revives = !self.repeated.iter().all(stands)
+            || (self.repeats_a_retire && standing.unfinished_erasure().is_none());
+        ensure!(
+            !revives || last >= list.number || self.planned_after.is_none_or(|it| it >= last),
+            "{}: nothing is sent, because list {last} came after this plan was made. These orders repeat \
+             some that no longer wait. Make a new plan",
+            register.reach()
+        );
         Ok(())
     }
 
     /// Once the list is adopted: fails if a roster after `planned_at` has enacted a step that was to be
     /// taken back, unless a step of the list overwrites that.
-    pub fn check_after(&self, register: &Register, planned_at: u64, list: &List) -> Result<()> {
+    pub fn check_after(&self, courier: &Courier, planned_at: u64, list: &List) -> Result<()> {
+        let Courier { reach, register, proofs, .. } = courier;
+        ensure!(
+            self.spared.is_none_or(|it| proofs.sharings().iter().any(|left| left.id == it)),
+            "{reach}: too late to cancel the `retire`, for the old shares are erased"
+        );
         let overwrites = |new: &Change, old: &Change| {
             displaces(new, old)
                 || matches!((new, old), (Change::Recalibrate(_), Change::Recalibrate(_)))

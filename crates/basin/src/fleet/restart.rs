@@ -135,7 +135,11 @@ pub(super) fn objection(view: &ReachView, names: &[String], keep: Option<u8>) ->
     let margin_of = |stations: usize| stations as i64 - view.stations_needed as i64;
     let most = margin_of(view.stations.len() - 1);
     let (margin, keep) = (margin_of(stations), keep.map_or(most.clamp(0, SAFE_MARGIN), i64::from));
-    if !takes_a_station && !takes_a_witness {
+    let seated =
+        view.stations.iter().map(|it| &it.name).chain(view.witnesses.iter().map(|it| &it.name));
+    let takes_a_newcomer = names.iter().any(|name| !seated.clone().any(|it| it == name));
+    let spread = view.spread.as_ref().filter(|it| takes_a_station && it.nears_tolerance());
+    if !takes_a_station && !takes_a_witness && !takes_a_newcomer {
         None
     } else if !view.signing {
         Some("it is not signing: see `basin fleet`".into())
@@ -143,6 +147,8 @@ pub(super) fn objection(view: &ReachView, names: &[String], keep: Option<u8>) ->
         Some("it is changing its roster or its shares".into())
     } else if witnesses < view.witnesses_needed {
         Some(format!("it needs {} witnesses, and would have {witnesses}", view.witnesses_needed))
+    } else if let Some(spread) = spread {
+        Some(format!("{}: one station fewer can stop the signing", words::apart(spread)))
     } else {
         (margin < keep)
             .then(|| format!("its margin would be {margin}, and must stay at {keep} or more"))

@@ -265,3 +265,10 @@ fn a_reach_is_not_good_with_one_witness_of_seven_down_and_a_vacant_seat_is_calle
         (basin_protocol::health::State::Offline, true);
     assert_eq!(view.out(), "1 vacant");
 }
+
+#[test]
+fn no_station_is_restarted_while_the_gauges_are_far_apart() {
+    let mut steep = report(1);
+    steep.spread.as_mut().unwrap().mm = 700;
+    assert!(may_restart(&agreed(report(1)), "s50") && !may_restart(&agreed(steep), "s50"));
+}

@@ -129,7 +129,7 @@ fn why_not_signing(view: &ReachView, has_key: bool) -> String {
     }
 }
 
-fn apart(SpreadView { mm, tolerance_mm, lowest, highest, .. }: &SpreadView) -> String {
+pub fn apart(SpreadView { mm, tolerance_mm, lowest, highest, .. }: &SpreadView) -> String {
     let tolerance_mm = tolerance_mm.unwrap_or_default();
     format!(
         "the gauges are {mm} mm apart, from {lowest} to {highest}, and the tolerance is {tolerance_mm} mm"

@@ -15,12 +15,14 @@ use basin_node::{Application, CharterFile, Charters, StationConfig, WitnessConfi
 use basin_protocol::roster::Rosters;
 use basin_reading::{Member, NodeKey};
 use basin_relay::client::Client;
+use basin_relay::wire::ReachJson;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use tracing::{info, warn};
 
 use super::reach_of;
+use crate::source::rosters_of;
 use crate::system::block_on;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -122,6 +124,17 @@ impl Applicant {
         Ok(format!("{taken} of {} witnesses have its application", answers.len()))
     }
 
+    /// The key to which the enrolment's authority has handed this witness's first reach. Its signature
+    /// on that step proves it, whoever shows the rosters.
+    async fn later_authority(&self, client: &Client, witness: &str) -> Option<NodeKey> {
+        let reaches: Vec<ReachJson> = client.get_json(witness, "/v1/reaches").await.ok()?;
+        let path = format!("/v1/reaches/{}/charter", reaches.first()?.reach);
+        let charter: CharterFile = client.get_json(witness, &path).await.ok()?;
+        let rosters = rosters_of(client, witness, Rosters::new(charter.roster().ok()?, 0)).await;
+        let was_ours = rosters.since(0).iter().any(|it| it.settings.authority == self.authority);
+        was_ours.then(|| rosters.newest().settings.authority)
+    }
+
     /// Any witness may lie, and so may whoever is on the way. The authority's signature decides.
     async fn fetch_charter(&self, client: &Client) -> Result<CharterFile> {
         let own = Member::from(self.application.entry.clone());
@@ -130,9 +143,13 @@ impl Applicant {
         let answers = self.witnesses.iter().map(|it| client.get_json::<CharterFile>(it, &path));
         let mut shown = Vec::from_iter(join_all(answers).await.into_iter().flatten());
         ensure!(!shown.is_empty(), "none shows a charter of {reach}");
-        shown.retain(|it| {
-            it.reach == reach && it.roster().is_ok() && it.is_signed_by(&self.authority)
-        });
+        shown.retain(|it| it.reach == reach && it.roster().is_ok());
+        let mut signers = vec![self.authority];
+        if shown.iter().any(|it| it.authority != self.authority) {
+            let asked = self.witnesses.iter().map(|it| self.later_authority(client, it));
+            signers.extend(join_all(asked).await.into_iter().flatten());
+        }
+        shown.retain(|charter| signers.iter().any(|it| charter.is_signed_by(it)));
         ensure!(
             !shown.is_empty(),
             "the charter of {reach} is not signed by the enrolment's authority"

@@ -66,6 +66,7 @@ pub fn run(args: Args) -> Result<()> {
     let founders = args.founders(&confirmed, &registers)?;
     let founding_witnesses = args.witnesses(&confirmed, &registers)?;
     let authority = load_authority(&args.authority)?;
+    Register::check_is_not_replaced(&registers, authority.key())?;
     let file = CharterFile {
         reach,
         period_ms,

@@ -4,6 +4,12 @@ use std::fs::File;
 
 use crate::rig::{Rig, SMALL, eventually, succeeded};
 
+const ABSENT_PROGRAM: &str = r#"sed -i '/^.sensor/q' config.toml; echo 'kind = "command"
+    command = ["./gauge"]
+    scale_mm = 1000.0
+    offset_mm = 0
+    valid = [0.0, 9.0]' >>config.toml"#;
+
 #[test]
 fn every_kind_of_configuration_passes_and_nothing_is_written() {
     let rig = Rig::init(SMALL);
@@ -36,6 +42,11 @@ fn each_error_names_its_key() {
         ("w1", "echo '[[' >>../../charters/r02.toml", ["`charters`", "r02.toml"]),
         ("w1", "echo torn >identity.r02.pem", ["`charters`", "identity.r02.pem"]),
         ("w1", "rm -r data; touch data", ["`data_dir`", "not a directory"]),
+        ("w1", "rm -r data; ln -s gone data", ["`data_dir`", "not a directory"]),
+        ("w1", "mkdir pid", ["`pid_file`", "a directory"]),
+        ("r01-s01", ABSENT_PROGRAM, ["`sensor.command`", "./gauge"]),
+        ("relay1", "mkdir pins; touch pins/r01.charter-0123", ["`pin_dir`", "cannot use"]),
+        ("relay1", "mkdir data/r01; touch data/r01/charter-0123", ["`data_dir`", "cannot use"]),
         ("relay1", "sed -i 's/^http.*/http = \"relay\"/' config.toml", ["`http`", "\"relay\""]),
         ("relay1", "mkdir pins; echo torn >pins/r01.pem", ["`pin_dir`", "r01.pem"]),
         ("relay1", "sed -i s/r02/r03/ $(find ../.. -name 'residents*')", ["`residents`", "r03"]),
@@ -74,4 +85,24 @@ fn a_command_for_one_directory_points_a_desk_to_its_own_and_gives_up_on_a_lock()
     let held = File::open(rig.path("b/charters/r01.toml")).unwrap();
     held.lock().unwrap();
     rig.refuses("retire b --reach r01 --timeout-s 1", &["gave up waiting for r01"]);
+}
+
+#[test]
+fn a_desks_status_fails_for_a_damaged_charter_and_for_dead_witnesses_even_into_a_closed_pipe() {
+    let rig = Rig::signing(&SMALL.replace("2000", "1000 --delta-ms 60"));
+    rig.reading_after("relay1", 0);
+    succeeded(rig.shell("cp -r b/charters desk"));
+    rig.ok(&format!("enrol desk --relays {}", rig.process("relay1").http));
+    rig.write("desk/r02.toml", "reach =");
+    rig.refuses("status desk", &["r02.toml"]);
+    let fails_unread = |arguments: &str| {
+        let closed = std::io::pipe().unwrap().1;
+        !rig.basin(arguments).stdout(closed).output().unwrap().status.success()
+    };
+    assert!(fails_unread("check desk/r01.toml desk/r02.toml"));
+    succeeded(rig.shell("rm desk/r02.toml"));
+    rig.kill("w1");
+    eventually("the stop", || rig.said("status desk").contains("NOT SIGNING").then_some(()));
+    succeeded(rig.shell("rm desk/r01.pem"));
+    assert!(rig.said("status desk").contains("NO WITNESS ANSWERS") && fails_unread("status desk"));
 }

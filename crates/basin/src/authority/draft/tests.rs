@@ -2,7 +2,8 @@ use basin_protocol::roster::Rosters;
 
 use super::*;
 use crate::authority::checks::check;
-use crate::authority::fixture::{amended, charter, identity, member};
+use crate::authority::courier::Courier;
+use crate::authority::fixture::{amended, charter, identity, member, sharing};
 
 fn register() -> Register {
     Rosters::new(charter(), 0).into()
@@ -21,7 +22,7 @@ fn idle() -> Standing {
 
 /// List 1 has yet to erase old shares without s4.
 fn retiring() -> Standing {
-    let mut standing = Standing { has_old_shares: true, ..waiting(&[]) };
+    let mut standing = Standing { old_sharing: Some(sharing(1, 0).id), ..waiting(&[]) };
     standing.unfinished.as_mut().unwrap().without.insert(member(4).key);
     standing
 }
@@ -105,7 +106,7 @@ fn no_row_is_called_done_that_an_earlier_row_or_order_undoes() {
 #[test]
 fn a_retire_is_lost_neither_to_the_next_plan_nor_to_a_new_key() {
     assert_eq!(plan(&retiring(), &[delta(100)]).list.without, [member(4).key].into());
-    let erased = Standing { has_old_shares: false, ..retiring() };
+    let erased = Standing { old_sharing: None, ..retiring() };
     assert!(plan(&erased, &[delta(100)]).list.without.is_empty());
 
     let key = || Action::Set(Change::Authority(identity(98).key()));
@@ -131,9 +132,30 @@ fn orders_that_would_cancel_a_later_eviction_are_not_sent() {
 #[test]
 fn a_cancellation_that_comes_after_its_step_fails() {
     let Draft { list, succession, .. } = plan(&waiting(&[eviction()]), &[Action::Cancel]);
-    succession.check_after(&register(), 0, &list).unwrap();
-    let late = succession.check_after(&amended(eviction()).into(), 0, &list);
+    let at = |register| Courier::unasked(register, Default::default());
+    succession.check_after(&at(register()), 0, &list).unwrap();
+    let late = succession.check_after(&at(amended(eviction()).into()), 0, &list);
     assert!(late.unwrap_err().to_string().contains("too late"));
+    let Draft { list, succession, .. } = plan(&retiring(), &[Action::Cancel]);
+    assert!(succession.check_after(&at(register()), 0, &list).is_err(), "its sharing is gone");
+}
+
+#[test]
+fn an_older_plan_brings_back_nothing_that_was_cancelled_since() {
+    for before in [waiting(&[eviction()]), retiring()] {
+        let Draft { list, succession, .. } = plan(&before, &[delta(100)]);
+        let send =
+            |now| succession.check_before(&register(), now, &List { number: 35, ..list.clone() });
+        let cancelled = Standing { last_number: 34, ..idle() };
+        assert!(send(&before).is_ok() && send(&cancelled).is_err());
+    }
+}
+
+#[test]
+fn a_replaced_key_is_told_from_a_present_or_a_new_one() {
+    let all = [amended(Change::Authority(identity(98).key())).into()];
+    let passes = |number| Register::check_is_not_replaced(&all, identity(number).key()).is_ok();
+    assert_eq!([99, 98, 97].map(passes), [false, true, true]);
 }
 
 #[test]
@@ -141,7 +163,16 @@ fn a_failed_command_leaves_only_the_earlier_orders() {
     let before = waiting(&[Change::DeltaMs(100)]);
     let failed = plan(&before, &[swap("s1", "s6"), Action::Retire]);
     let now = Standing { unfinished: Some(failed.list.clone()), ..idle() };
-    assert_eq!(failed.earlier_orders(&before, &now), before.unfinished);
+    let rest = failed.withdrawn_from(&before, &now).unwrap();
+    assert!(changes(&rest) == [Change::DeltaMs(100)] && rest.without.is_empty());
+
+    // Neither the step of an interrupted run stays, nor does a finished `retire` come back.
+    for before in [waiting(&[eviction()]), Standing { old_sharing: None, ..retiring() }] {
+        let failed = plan(&before, &[Action::Vacate("s2".into())]);
+        let now = Standing { unfinished: Some(failed.list.clone()), ..idle() };
+        let rest = failed.withdrawn_from(&before, &now).unwrap();
+        assert!(rest.steps.is_empty() && rest.without.is_empty());
+    }
 }
 
 #[test]
