@@ -25,6 +25,23 @@ fn beside_a_dead_witness() -> (World, Epoch) {
     (world, epoch)
 }
 
+/// Its vote is in the newest record, or else the reach is too old for it to be a late founder.
+#[test]
+fn c5_a_witness_that_is_reinstalled_without_its_pinned_key_does_not_pass_for_a_founder() {
+    for (away, epochs) in [(8, 0), (5, 2 * Page::EPOCHS)] {
+        let mut world = World::signing(Plan::of(5, 4));
+        world.crash(away);
+        world.order_rosters(1);
+        world.run_epochs(6 + epochs);
+        [5, 8].into_iter().for_each(|id| world.crash(id));
+        world.node_mut(5).pinned_key = None;
+        reinstall(&mut world, 5);
+        assert!(!signs(&mut world) && world.warns(5, "until w4 answers"));
+        world.start(8);
+        assert!(signs(&mut world) && !world.warns(5, "until w4 answers"));
+    }
+}
+
 #[test]
 fn c5_a_reinstalled_witness_votes_after_two_epochs_if_all_others_answer() {
     let mut world = World::signing(Plan::of(5, 4));

@@ -10,12 +10,10 @@
 use basin_reading::Epoch;
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Deed, ERASURE_LABEL, Entry, Log, Output, PartPlace, Place, Post, Record, State, label,
-};
+use super::{Deed, ERASURE_LABEL, Entry, Log, Output, PartPlace, Post, Record, State, label};
 use crate::consensus::{Settled, Span};
 use crate::machine::{Action, Label};
-use crate::orders::Progress;
+use crate::orders::{Progress, Wiped};
 use crate::roster::{Approval, Keep, KnownRoster, Recovery, Rosters};
 use crate::statement::{Digest, Signatures, decode, put};
 use crate::vote::FIRST_ROUND;
@@ -124,6 +122,26 @@ impl Log {
             && !self.part_matters(rosters, part)
     }
 
+    /// A station that had missed the replacement of witnesses may have taken a record from their stolen
+    /// keys. The rosters refute it if the next one was enacted before it. `None` unless they do (R4).
+    pub fn drop_a_refuted_head(&mut self, rosters: &Rosters) -> Option<Vec<Output>> {
+        let head = self.head().filter(|it| it.generation < rosters.previous_witnesses_since())?;
+        let next = rosters.get(head.generation + 1)?.amendment.as_ref()?.slot()?;
+        let Entry { slot, generation, .. } = head.value.entry;
+        (next < slot || (next == slot && generation == head.generation)).then(|| {
+            (self.head, self.state) = Default::default();
+            self.void(|post| matches!(post, Post::Head(_)))
+        })
+    }
+
+    fn void(&mut self, is_void: impl Fn(&Post) -> bool) -> Vec<Output> {
+        let names =
+            self.board.names().filter(|it| self.get(it).is_some_and(|it| is_void(&it.post)));
+        let names = Vec::from_iter(names.copied());
+        names.iter().for_each(|name| self.board.remove(name));
+        names.iter().map(|name| Output::Save(Action::Erase(label(name)))).collect()
+    }
+
     /// Leaves whatever branch it was on for that of the newest recovery. It may be called again.
     pub fn resume(&mut self, now_ms: u64, rosters: &Rosters) -> Vec<Output> {
         let Some(head) = Settled::of_recovery(rosters) else { return Vec::new() };
@@ -131,19 +149,16 @@ impl Log {
         let dropped = (self.erasure)
             .take_if(|it| it.check(rosters) != Ok(true) || head.value.contradicts(it.keep()));
         out.extend(dropped.map(|_| Output::Save(Action::Erase(Label(ERASURE_LABEL.into())))));
+        let scope = Wiped::scope(rosters);
+        out.extend(self.void(
+            |post| matches!(post, Post::Wiped(it) if it.check(scope, &it.statement.author).is_err()),
+        ));
         let Entry { slot, generation, .. } = head.value.entry;
         if slot < self.next_slot() || self.is_of_another_key(&head) {
             return out;
         }
         // These name a roster by its generation, which may now be that of another.
-        let is_void = |place: Place| match place {
-            Place::Wiped { .. } => true,
-            _ => place.part().is_some_and(|part| part.set >= generation),
-        };
-        for name in Vec::from_iter(self.board.names().filter(|it| is_void(it.0)).copied()) {
-            self.board.remove(&name);
-            out.push(Output::Save(Action::Erase(label(&name))));
-        }
+        out.extend(self.void(|post| post.name().0.part().is_some_and(|it| it.set >= generation)));
         out.extend(self.post(now_ms, rosters, Post::Head(Box::new(head))));
         out
     }

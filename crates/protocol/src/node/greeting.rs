@@ -75,7 +75,20 @@ impl Node {
         }
     }
 
+    /// A station that finds its record false goes on as if it had lost it, and asks for the true one.
+    fn forget_a_false_record(&mut self, turn: &mut Turn) {
+        if let Some(station) = &mut self.station
+            && let Some(erased) = self.known.log.drop_a_refuted_head(&self.known.rosters)
+        {
+            super::of_log(turn, erased);
+            station.on_recovery();
+            let up_ms = turn.view(&self.known).up_ms();
+            self.known.recovery.greeting.begin_again(up_ms);
+        }
+    }
+
     pub(super) fn greet(&mut self, turn: &mut Turn) {
+        self.forget_a_false_record(turn);
         let (recovery, at) = self.known.recovering(turn.now, turn.ledger);
         self.upkeep_at_ms = self.upkeep_at_ms.min(recovery.review(at).unwrap_or(u64::MAX));
         let Knowledge { rosters, log, recovery, .. } = &mut self.known;

@@ -3,7 +3,7 @@
 use basin_reading::{Epoch, NodeKey};
 use serde::{Deserialize, Serialize};
 
-use crate::roster::{Change, KnownRoster, Warrant};
+use crate::roster::{Change, KnownRoster, Rosters, Warrant};
 use crate::seats::Seats;
 use crate::statement::{Digest, Signed, Statement};
 
@@ -41,12 +41,19 @@ impl Statement for Ready {
     const KIND: &'static str = "ready";
 }
 
-/// The station's disk holds no secret of any roster before this one (O6). It is signed in the
-/// charter's scope.
+/// The station's disk holds no secret of any roster before this one (O6).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Wiped {
     pub author: NodeKey,
     pub generation: u64,
+}
+
+impl Wiped {
+    /// That of the last recovery, or else the charter's. A recovery may give the number of a roster that
+    /// it drops to another, so no word from before it may count afterwards.
+    pub fn scope(rosters: &Rosters) -> Digest {
+        rosters.last_recovery().map_or(rosters.charter(), |(roster, _)| roster).scope
+    }
 }
 
 impl Statement for Wiped {

@@ -99,6 +99,8 @@ pub struct Recovery {
     lacking: LockRounds,
     lacking_slots_before: u64,
     is_vouched_for: bool,
+    /// It is a witness that started with no pinned key and no data, as a founder does.
+    seems_a_founder: bool,
     /// As much of the archive's damage as it has dealt with.
     damage: Damage,
 }
@@ -114,6 +116,7 @@ impl Recovery {
             lacking: LockRounds::default(),
             lacking_slots_before: 0,
             is_vouched_for: false,
+            seems_a_founder: false,
             damage: Damage::default(),
         }
     }
@@ -124,6 +127,9 @@ impl Recovery {
         let mut recovery = Self {
             // Any other save would make the disk look as if it had never been empty.
             is_unsaved: mark.standing != Standing::Marked || mark.forgotten_before == Epoch::MAX,
+            seems_a_founder: setup.role == Role::Witness
+                && setup.pinned_key.is_none()
+                && setup.saved.is_empty(),
             lacking: mark.epochs.clone(),
             lacking_slots_before: mark.slots_before,
             mark,
@@ -204,6 +210,10 @@ impl Recovery {
     /// Acts on the answers so far, and greets the witnesses again if it needs more. Returns when it must
     /// next be called, if nothing happens before.
     pub fn review(&mut self, at: Situation) -> Option<u64> {
+        if self.seems_a_founder && at.may_have_run_before() {
+            self.mark.standing = Standing::New { since_ms: at.started.unix_ms };
+            (self.seems_a_founder, self.is_unsaved) = (false, true);
+        }
         if self.greeting.confirms_the_clock(at) {
             self.date_the_loss(at);
         }

@@ -1,6 +1,6 @@
 //! What recovery reads of its node.
 
-use basin_reading::{Epoch, NodeKey};
+use basin_reading::{Epoch, NodeKey, Page};
 
 use crate::consensus::Span;
 use crate::history::History;
@@ -42,6 +42,22 @@ impl<'a> Situation<'a> {
     /// The first roster that has the node as a witness.
     pub(super) fn first_listing(self) -> Option<&'a KnownRoster> {
         self.rosters.since(0).iter().map(|it| &**it).find(|it| self.is_seated(it))
+    }
+
+    /// Whether the log shows that this witness may have been reinstalled, and is no founder that starts late:
+    /// the newest record has its vote from before its start, or it had been seated for a whole page by then.
+    pub(super) fn may_have_run_before(self) -> bool {
+        let started_ms = self.started_ms().min(self.started.unix_ms);
+        let has_voted = self.log.head().is_some_and(|head| {
+            let seat = self.rosters.get(head.generation).and_then(|it| it.witness_seat(&self.me));
+            seat.is_some_and(|it| head.votes.0.contains_key(&it)) && head.round < started_ms
+        });
+        let seated = self.first_listing().zip(self.log.state().founding);
+        has_voted
+            || seated.is_some_and(|(roster, founding)| {
+                let late = roster.from_epoch.max(founding.first_epoch).saturating_add(Page::EPOCHS);
+                roster.schedule.tick_ms(late) < started_ms
+            })
     }
 
     /// This roster's witnesses, but for the node itself.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::Refutation;
 use crate::consensus::Settled;
 use crate::log::{Entry, Erasure, Record, SharingRef, check_head};
-use crate::roster::{Amendment, EntryId, Recovery, Rosters};
+use crate::roster::{Amendment, EntryId, Keep, Recovery, Rosters};
 use crate::statement::{Signed, Statement};
 
 /// A station's word that it holds shares of these sharings. It is signed in the charter's scope.
@@ -114,7 +114,12 @@ impl Evidence {
         let mut branches = self.branches(known);
         let is_proved = |it: &&Erasure| branches.iter().any(|chain| it.check(chain) == Ok(true));
         let mut records = Vec::new();
-        for (at, chain) in branches.iter().enumerate() {
+        // Whoever has the keys of former witnesses can replay a step, and so fork the rosters. The
+        // stations have confirmed the sharing that they hold under the true branch alone.
+        let is_held = |it: &&Erasure| branches.iter().any(|chain| self.is_held_on(chain, it));
+        let confirmed = latest_erasure(self.erasures.iter().filter(is_held));
+        let is_live = |chain| confirmed.is_none_or(|it| it.check(chain) == Ok(true));
+        for (at, chain) in branches.iter().enumerate().filter(|(_, chain)| is_live(*chain)) {
             let heads = self.heads.iter().filter(|it| check_head(it, chain, None) == Ok(true));
             records.extend(heads.map(|it| (&it.value, at)));
         }
@@ -162,6 +167,13 @@ impl Evidence {
         branches
     }
 
+    /// Whether this chain proves the erasure, and a quorum of its stations now hold the kept sharing.
+    fn is_held_on(&self, chain: &Rosters, erasure: &Erasure) -> bool {
+        let Keep { generation, sharing: id } = erasure.keep();
+        let holders = self.holders_of(&SharingRef { id, generation, made_ms: 0 }, chain);
+        erasure.check(chain) == Ok(true) && holders.len() >= chain.newest().quorum().honest_alone()
+    }
+
     pub(super) fn holders_of(
         &self,
         sharing: &SharingRef,
@@ -179,3 +191,6 @@ impl Evidence {
         holdings.map(|it| (it.statement.station, it.statement.epoch)).collect()
     }
 }
+
+#[cfg(test)]
+mod tests;

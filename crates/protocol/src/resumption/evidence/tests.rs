@@ -1,0 +1,93 @@
+//! What the keys of former witnesses, and the words of a dropped branch, can do to a recovery.
+
+use super::*;
+use crate::consensus::Span;
+use crate::fixture::{
+    DELTA_MS, EPOCH, Reach, amend, authority, member, settled, signatures, station, witness,
+};
+use crate::log::{Confirmation, Deed, Post};
+use crate::orders::Wiped;
+use crate::roster::{Approvals, Basis, Change};
+
+fn chain_of(rosters: &Rosters) -> Vec<Amendment> {
+    rosters.since(1).iter().filter_map(|it| it.amendment.clone()).collect()
+}
+
+#[test]
+fn o12_a_forged_branch_is_not_picked_though_its_record_is_newer() {
+    let reach = Reach::founded(4);
+    let [(true_chain, true_head), (forged_chain, forged_head)] = [1, 1000].map(|later| {
+        let (mut rosters, mut record) =
+            (reach.known.rosters.clone(), reach.head(Deed::Failure).value);
+        let roster = amend(&mut rosters, later, Change::ToleranceMm(None));
+        (record.entry.slot, record.entry.generation) = (record.entry.slot + later, 1);
+        record.state.sharings[0].generation = 1;
+        (rosters, settled(&roster, Span::one(record.entry.slot), record))
+    });
+    let (keep, scope) = (true_head.value.state.sharings[0].keep(), true_chain.newest().scope);
+    let holding = |seat| {
+        let holding =
+            Holding { station: station(seat).key(), epoch: EPOCH, sharings: vec![keep.sharing] };
+        Signed::new(holding, true_chain.charter().scope, &station(seat))
+    };
+    let evidence = Evidence {
+        chains: vec![chain_of(&true_chain), chain_of(&forged_chain)],
+        heads: vec![true_head.clone(), forged_head],
+        erasures: vec![Erasure::Confirmed(
+            keep,
+            signatures(&Confirmation(keep), scope, station, 0..5),
+        )],
+        holdings: (0..5).map(holding).collect(),
+        ..Evidence::default()
+    };
+    assert_eq!(evidence.weigh(&reach.known.rosters).unwrap().record, true_head.value);
+}
+
+/// It follows the charter, and the charter's authority and all its witnesses have signed it.
+fn recovery_of_the_charter(rosters: &Rosters) -> Amendment {
+    let recovery = Recovery {
+        number: 100,
+        witnesses: (0..4).map(|it| member(witness(it).key())).collect(),
+        absent: [].into(),
+        delta_ms: DELTA_MS,
+        state: Vec::new(),
+        seen: Vec::new(),
+        branch: Vec::new(),
+    };
+    let (charter, change) = (rosters.charter(), Change::Recover(recovery.clone().into()));
+    let approval = recovery.approval(&change.apply(charter, EPOCH).unwrap());
+    let signers = (0..4).map(witness).chain([authority()]);
+    let approvals = signers.map(|it| (it.key(), approval.sign(charter.scope, &it))).collect();
+    Amendment {
+        generation: 1,
+        from_epoch: EPOCH,
+        change,
+        basis: Basis::Recovered(Approvals(approvals)),
+    }
+}
+
+#[test]
+fn o6_a_word_of_wiped_shares_from_before_a_recovery_does_not_count_after_it() {
+    let known = &mut Reach::founded(4).known;
+    let before = Wiped::scope(&known.rosters);
+    known.rosters.add(&recovery_of_the_charter(&known.rosters), 0).unwrap();
+    let counted = [before, Wiped::scope(&known.rosters)].map(|scope| {
+        let word =
+            Signed::new(Wiped { author: station(0).key(), generation: 1 }, scope, &station(0));
+        known.log.on_post(0, &known.rosters, witness(1).key(), Post::Wiped(word)).unwrap();
+        known.log.wiped_before(station(0).key())
+    });
+    assert_eq!(counted, [0, 1]);
+}
+
+/// The node has missed the change of the authority's key. A true recovery from a long fork looks the same.
+#[test]
+#[should_panic(expected = "it is misled")]
+fn known_issue_a_stolen_key_and_former_witnesses_make_no_recovery_for_a_sleeper() {
+    let rosters = &mut Reach::founded(4).known.rosters;
+    for (seat, date) in (0..4).zip((1..).step_by(2)) {
+        amend(rosters, date, Change::AddWitness(member(witness(4 + seat).key())));
+        amend(rosters, date + 1, Change::RemoveWitness(witness(seat).key()));
+    }
+    assert!(rosters.add(&recovery_of_the_charter(rosters), 0).is_err(), "it is misled");
+}
