@@ -5,6 +5,7 @@ mod among_liars;
 mod calibrations;
 mod crashes;
 mod days;
+mod hidden_locks;
 mod hidden_rosters;
 mod leavers;
 mod lists;

@@ -93,6 +93,8 @@ pub enum Deed {
     Recovery,
     /// The first record after a recovery. Its time gives the first epoch that is voted on (O14).
     Resumption,
+    /// Nothing. It closes a slot in which a liar may hide a lock on an enactment (O3).
+    Pass,
 }
 
 impl Deed {
@@ -335,7 +337,7 @@ impl State {
                     skipped: Seats::default(),
                 });
             }
-            Deed::Recovery => {}
+            Deed::Recovery | Deed::Pass => {}
             Deed::Resumption => self.orders.resumed_from = resumption_date(roster, time_ms),
             Deed::Enactment(enactment) => {
                 // Steps come faster than a plan fails, so to end it each time would starve a repair.
