@@ -96,15 +96,23 @@ def test_a_thief_of_former_witnesses_keys_passes_off_no_old_level(tmp_path):
                     assert_good_with_its_true_age(dam, honest)
 
 
-def test_limit_a_dam_that_has_only_ever_heard_the_thief_is_misled_until_it_hears_another(tmp_path):
+class Misled(Exception):
+    """The dam has shown an old level as good."""
+
+
+@pytest.mark.xfail(strict=True, raises=Misled, reason="it hears what it would have an hour ago")
+def test_known_issue_a_dam_that_has_only_ever_heard_the_thief_is_not_misled(tmp_path):
     former = [Witness(-HOUR_S * 1000) for _ in range(4)]
     with ScriptedSource(former) as thief, ScriptedSource(generation=8) as honest:
         voucher, honest.voucher = honest.voucher, {}
         with run_dam(tmp_path, KEY_PEM, PERIOD_MS, [thief.address, honest.address]) as dam:
             replay_an_hour_late(thief)
-            dam.wait_until(quality=GOOD, level_mm=1)
+            dam.wait_until(level_mm=1)
+            shown = qualities(dam, 3)
             honest.voucher = voucher
             assert_good_with_its_true_age(dam, honest)
+    if GOOD in shown:
+        raise Misled
 
 
 def test_a_dam_stays_good_while_every_witness_that_it_knew_is_replaced(tmp_path, capfd):

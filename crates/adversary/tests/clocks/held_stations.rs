@@ -144,14 +144,16 @@ impl Siege {
 
 /// A station cannot tell that reports were left out (docs/guarantees.md#what-was-given-up).
 #[test]
-fn limit_three_lying_witnesses_move_a_reading_but_only_by_the_tolerance() {
+#[should_panic(expected = "out of range")]
+fn known_issue_three_lying_witnesses_move_no_reading() {
     let signed = [(2, 400), (1, 400), (1, 501)].map(|(up, by_mm)| {
         let mut siege = Siege::of((30, 0, up));
         siege.tell_the_time(siege.honest.clone());
         siege.run_to(2);
         siege.signs(STILL.base_mm + by_mm)
     });
-    assert_eq!(signed, [false, true, false]);
+    assert_eq!([signed[0], signed[2]], [false; 2]);
+    assert!(!signed[1], "out of range");
 }
 
 #[test]

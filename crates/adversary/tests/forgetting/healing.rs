@@ -73,14 +73,17 @@ fn k7_pages_go_on_when_a_reading_comes_back_that_two_emptied_signers_had_lost() 
     assert!(world.node(6).disk.page(epoch).unwrap().page.has_reading(epoch));
 }
 
-/// A limit: the settled page is false, and may have been signed, so no other can take its place.
+/// The settled page is false, and may have been signed, so no other can take its place.
 #[test]
-fn limit_a_reading_that_comes_back_under_a_false_page_is_served_and_the_page_is_not_signed() {
+#[should_panic(expected = "pages wait for a recovery")]
+fn known_issue_pages_go_on_when_a_reading_comes_back_under_a_false_one() {
     let (mut world, epoch) = denied_by_a_settled_page();
     world.heal();
     let last = world.run_epochs(12).end - 1;
     assert_eq!(deniers(&world, epoch), [0; 0]);
-    assert!(world.node(6).disk.page(epoch).is_none() && world.level_mm(last).is_some());
+    assert!(world.level_mm(last).is_some());
+    let signed = world.node(6).disk.page(epoch).expect("pages wait for a recovery");
+    assert!(signed.page.has_reading(epoch), "the false page is signed");
 }
 
 #[test]

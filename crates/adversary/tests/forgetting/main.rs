@@ -153,15 +153,17 @@ fn put_back_two_signers(world: &mut World) {
     empty_two_signers(world);
 }
 
-/// A limit: snapshots look sound, so this cannot be told from a restart beside four dead stations.
+/// Snapshots look sound, so this cannot be told from a restart beside four dead stations.
 #[test]
-fn limit_snapshots_of_witnesses_and_signers_deny_a_reading_until_a_signer_is_back() {
+#[should_panic(expected = "denied until a signer is back")]
+fn known_issue_snapshots_of_witnesses_and_signers_deny_no_reading() {
     let (mut world, epoch) = signers_away(Loss::Snapshot);
     put_back_two_signers(&mut world);
-    assert_eq!(deniers(&world, epoch).len(), 10);
+    let at_first = deniers(&world, epoch);
     world.heal();
     world.run_epochs(6);
     assert_eq!(deniers(&world, epoch), [0; 0]);
+    assert_eq!(at_first, [0; 0], "denied until a signer is back");
 }
 
 /// It does not wait to be repeated, whichever epoch it comes back in.
@@ -273,14 +275,15 @@ fn c5_two_old_disks_settle_no_record_in_a_slot_that_few_stations_know() {
     assert_the_hidden_result_stands(Loss::PutBack);
 }
 
-/// A limit: a snapshot looks sound, so this cannot be told from a restart beside a dead witness.
+/// A snapshot looks sound, so this cannot be told from a restart beside a dead witness.
 #[test]
-fn limit_two_witnesses_that_are_put_back_with_their_marks_fork_the_log_and_keep_the_key() {
+#[should_panic(expected = "the log has forked")]
+fn known_issue_two_witnesses_that_are_put_back_with_their_marks_do_not_fork_the_log() {
     let (mut world, _) = result_hidden(Loss::Snapshot);
-    assert!(world.history.fork.is_some());
     world.heal();
     let last = world.run_epochs(12).end - 1;
     assert!(world.level_mm(last).is_some());
+    assert_eq!(world.history.fork, None, "the log has forked");
 }
 
 fn assert_the_hidden_result_stands(loss: Loss) {

@@ -252,6 +252,13 @@ fn k5_lying_witnesses_cannot_make_up_shares_for_a_quorum() {
     assert_eq!([takers_of_made_up_shares(5, 5), takers_of_made_up_shares(6, 6)], [0, 0]);
 }
 
+/// Excerpts are not signed. Such a sharing never signs, and the older one stays.
+#[test]
+#[should_panic(expected = "made-up shares are taken")]
+fn known_issue_lying_witnesses_cannot_make_up_a_share_for_anybody() {
+    assert_eq!(takers_of_made_up_shares(3, 5), 0, "made-up shares are taken");
+}
+
 #[test]
 fn k4_only_the_start_of_its_key_follows_the_first_result_and_only_once() {
     let mut reach = Reach::new(4);
