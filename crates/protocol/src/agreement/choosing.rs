@@ -167,7 +167,7 @@ impl Choosing {
         self.views.contains_key(&self.seat)
     }
 
-    fn closes_at_ms(&self, at: Context) -> Option<u64> {
+    fn closes_at_ms(&mut self, at: Context) -> Option<u64> {
         (!self.has_closed()).then(|| self.gathering.closes_at_ms(at.now, at.awaited.stations))?
     }
 

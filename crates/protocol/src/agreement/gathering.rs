@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use basin_reading::{NodeKey, Signature};
 
 use super::last_call::LastCall;
+use super::statistic::is_in_doubt;
 use super::tick::HeldStations;
 use super::{Begun, Instance, Report, ReportList, Reports};
 use crate::machine::Now;
@@ -35,6 +36,9 @@ pub struct Gathering {
     tick_proved_ms: Option<u64>,
     held: HeldStations,
     last_call: LastCall,
+    /// The stations that it would wait for past the last call, and those that it has (A2).
+    owed_overtime: Seats,
+    given_overtime: Seats,
 }
 
 impl Gathering {
@@ -50,7 +54,19 @@ impl Gathering {
             tick_proved_ms: None,
             held: HeldStations::default(),
             last_call: LastCall::default(),
+            owed_overtime: Seats::default(),
+            given_overtime: Seats::default(),
         }
+    }
+
+    /// While the level is in doubt, it will wait for these stations past the last call.
+    #[must_use]
+    pub fn with_overtime_for(self, owed_overtime: Seats) -> Self {
+        Self { owed_overtime, ..self }
+    }
+
+    pub(super) fn given_overtime(&self) -> Seats {
+        self.given_overtime
     }
 
     /// R3: the same epoch under a roster that has just come. A station reports only once, so a witness
@@ -184,7 +200,25 @@ impl Gathering {
     }
 
     /// A2: when it may close on fewer reports than that. `None` until more has come.
-    pub(super) fn closes_at_ms(&self, now: Now, awaited: Seats) -> Option<u64> {
+    pub(super) fn closes_at_ms(&mut self, now: Now, awaited: Seats) -> Option<u64> {
+        let usual_ms = self.usually_closes_at_ms(now, awaited)?;
+        let authors = self.reports.authors();
+        let late = awaited.without(authors);
+        let owed = late.without(late.without(self.owed_overtime));
+        if now.unix_ms < usual_ms || owed.is_empty() {
+            return Some(usual_ms);
+        }
+        let levels = self.reports.first_of(authors).iter().map(|(_, it)| it.level_mm).collect();
+        if !is_in_doubt(levels, self.instance.roster.quorum()) {
+            return Some(usual_ms);
+        }
+        if self.given_overtime.is_empty() {
+            self.given_overtime = owed;
+        }
+        Some(usual_ms.max(self.instance.overtime_ends_ms()))
+    }
+
+    fn usually_closes_at_ms(&self, now: Now, awaited: Seats) -> Option<u64> {
         let (instance, authors) = (&self.instance, self.reports.authors());
         if authors.len() < instance.roster.quorum().honest_alone() {
             return None;

@@ -99,7 +99,7 @@ pub struct Recovery {
     lacking: LockRounds,
     lacking_slots_before: u64,
     is_vouched_for: bool,
-    /// It is a witness that started with no pinned key and no data, as a founder does.
+    /// It is a witness that started with no pinned key, mark or data, as a founder does.
     seems_a_founder: bool,
     /// As much of the archive's damage as it has dealt with.
     damage: Damage,
@@ -129,6 +129,7 @@ impl Recovery {
             is_unsaved: mark.standing != Standing::Marked || mark.forgotten_before == Epoch::MAX,
             seems_a_founder: setup.role == Role::Witness
                 && setup.pinned_key.is_none()
+                && setup.pinned_mark.is_none()
                 && setup.saved.is_empty(),
             lacking: mark.epochs.clone(),
             lacking_slots_before: mark.slots_before,

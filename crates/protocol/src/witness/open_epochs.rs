@@ -85,7 +85,9 @@ impl Witness {
             Entry::Occupied(open) => (view.epoch() <= epoch).then(|| open.into_mut()),
             Entry::Vacant(_) if !view.is_present(epoch) => None,
             Entry::Vacant(place) => {
-                let gathering = Gathering::new(Instance::new(epoch, &view.known.rosters));
+                let instance = Instance::new(epoch, &view.known.rosters);
+                let owed = self.overtime.owed(&instance.roster);
+                let gathering = Gathering::new(instance).with_overtime_for(owed);
                 let choosing = Choosing::new(gathering, Arc::clone(&self.identity))?;
                 Some(place.insert(Open::new(choosing, self.exposed)))
             }
@@ -187,6 +189,9 @@ impl Witness {
         open.prevote_at_ms = Some(round_begins_ms).filter(|it| *it > view.now.unix_ms);
         open.has_prevoted =
             open.prevote_at_ms.is_none() && self.epoch_order.allows_a_level(view, epoch);
+        if open.has_prevoted {
+            self.epoch_order.on_prevote(epoch);
+        }
         open.has_prevoted.then_some(choice)
     }
 
@@ -224,6 +229,7 @@ impl Witness {
             let Open { choosing, leftovers, .. } = open;
             let authors = choosing.gathering.reports().authors();
             self.absences.note(&choosing.instance().roster, authors, choosing.viewers());
+            self.overtime.note(&choosing.gathering, view.ledger.signed_mm(epoch).is_some());
             self.stations_heard = authors.len();
             let is_new_page = epoch.is_multiple_of(Page::EPOCHS);
             self.exposed = if is_new_page { Seats::default() } else { leftovers.exposed };
