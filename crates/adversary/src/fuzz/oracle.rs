@@ -217,6 +217,10 @@ impl<'de> Deserializer<'de> for &mut Oracle<'_> {
         deserialize_u16 => visit_u16, |it| 1, |it, _| it.pick(&[0, 2, 100, u16::MAX]);
         deserialize_u32 => visit_u32, |it| 0, |it, was| it.vary_number(was.into()) as u32;
         deserialize_i32 => visit_i32, |it| 3400, Oracle::vary_level;
+        // A report's level, with its scale in the higher bits.
+        deserialize_i128 => visit_i128, |it| 3400, |it, was: i128| {
+            i128::from(it.vary_level(was as i32)) + it.pick(&[0, 0, 0, 1 << i32::BITS])
+        };
         deserialize_string => visit_string, |it| "r01-s01".to_owned(), |it, _| {
             it.pick(&["r01-s02", "r01-s09", "w1", "x:1", "", "a b\n"]).to_owned()
         };
