@@ -1,6 +1,7 @@
 """What must outlast lost and broken files: the key, and a witness's other reaches."""
 
 import shutil
+import subprocess
 
 from basincheck.rig.basin import kill_and_wait
 
@@ -50,3 +51,34 @@ def test_a_witness_serves_its_other_reach_while_one_is_broken_and_then_both(tmp_
         obstacle.rmdir()
         (tmp_path / "journal").rename(obstacle)
         wait_for("a reading of r02", lambda: basin.latest("r02")["epoch"] > before["r02"])
+
+
+def test_a_history_that_is_restored_after_every_disk_was_lost_is_served_with_its_key(tmp_path):
+    with small_basin(tmp_path) as basin:
+        config, backup = basin.config_file("w1"), tmp_path / "history.backup"
+        basin.up()
+        program = basin.cluster.processes["w1"].argv[0]
+        listed = get_json(basin.url("/v1/reaches", "w1"))
+        url = basin.url(f"/v1/reaches/r01/epochs/{basin.latest()['epoch']}", "w1")
+        reading = get_json(url)
+        kill_and_wait(basin.pids(list(basin.cluster.processes)))
+        subprocess.run([program, "backup", "witness", config, "-o", backup], check=True)
+        shutil.rmtree(config.parent / "data")
+        for path in config.parent.glob("identity.r01.*"):
+            path.unlink()
+        subprocess.run([program, "backup", "restore", backup, config], check=True)
+        basin.start("w1")
+        assert wait_for("its key", lambda: get_json(basin.url("/v1/reaches", "w1"))) == listed
+        assert get_json(url) == reading
+
+
+def test_the_list_of_reports_names_a_relay_that_is_down(tmp_path):
+    with small_basin(tmp_path, relays=2) as basin:
+        basin.up()
+        url = basin.url(f"/v1/reaches/r01/epochs/{basin.latest()['epoch']}/reports")
+        wait_for("reports that can be proved", lambda: get_json(url).get("voucher"))
+        basin.kill("relay2")
+        relay = basin.cluster.processes["relay2"]
+        command = [relay.argv[0], "reports", basin.directory]
+        listed = subprocess.run(command, capture_output=True, text=True, check=True)
+        assert f"{relay.http} does not answer" in listed.stderr

@@ -8,6 +8,6 @@
 
 **Fix.** A leaver's sweep ends at the limit. Files of the past are sparse, and nothing older than the limit is fetched with under 16 MiB free, or a quarter of a small disk. A limited station with a full disk stays up, deletes what it may, and then starts. Pruning fetches the pages that it lacks.
 
-**Tests.** `one_old_epoch_takes_no_whole_file`, and the tests of `crates/archive/tests/keeping.rs` and `crates/relay/tests/relay/` that name a limit.
+**Tests.** `one_old_epoch_takes_no_whole_file`, `a_file_past_the_limit_names_the_page_that_it_waits_for` and `a_leaver_copies_nothing_from_before_its_limit`. The start on a full disk was tried on real processes, and has no test here.
 
 **Cost.** With a nearly full disk, epochs from before the limit are `unknown` at that station.

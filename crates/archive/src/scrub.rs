@@ -4,7 +4,7 @@ use std::fs;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
-use basin_reading::Epoch;
+use basin_reading::{Epoch, Page};
 
 use crate::Archive;
 use crate::store::files::summary_path;
@@ -37,6 +37,14 @@ impl Archive {
         self.store().remember_damage();
         self.page_store().remember_damage();
         next
+    }
+
+    /// Whether it lacks an outcome from before its newest page. Without a page, the last two pages' time is left out.
+    pub fn lacks_old_history(&self) -> bool {
+        let unpaged = || self.newest(0..=Epoch::MAX)?.checked_sub(2 * Page::EPOCHS);
+        let last = self.newest_page().map_or_else(unpaged, |it| it.page.first_epoch.checked_sub(1));
+        let epochs = self.earliest_epoch().zip(last).map(|(first, last)| first..=last);
+        epochs.is_some_and(|it| !it.is_empty() && self.newest_owed(it).is_some())
     }
 
     /// Whether it can now read the pages of these epochs from its disk, and every outcome that they decide.

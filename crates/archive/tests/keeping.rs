@@ -93,3 +93,31 @@ fn one_old_epoch_takes_no_whole_file() {
     let file = fs::metadata(old_file(dir.path())).unwrap();
     assert!(file.blocks() * 512 <= file.len() / 2);
 }
+
+#[test]
+fn a_gap_before_the_newest_page_is_a_lack_of_history() {
+    let dir = tempfile::tempdir().unwrap();
+    let archive = open(dir.path());
+    assert!(!archive.lacks_old_history());
+    archive.record(&Vec::from_iter((1..300).map(reading))).unwrap();
+    assert!(archive.lacks_old_history());
+    archive.record_page(&page_of(216)).unwrap();
+    assert!(archive.lacks_old_history());
+    archive.record(&[reading(0), reading(400)]).unwrap();
+    assert!(!archive.lacks_old_history());
+}
+
+#[test]
+fn a_file_past_the_limit_names_the_page_that_it_waits_for() {
+    let dir = tempfile::tempdir().unwrap();
+    let archive = open(dir.path());
+    archive.limit_history(Duration::from_secs(7200));
+    archive.record(&[reading(OLD + 100), reading(LAST)]).unwrap();
+    archive.record_page(&page_of(LAST)).unwrap();
+    let file = File::options().write(true).open(old_file(dir.path())).unwrap();
+    file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    assert_eq!(archive.prune(LAST).unwrap(), 0);
+    let awaited = archive.first_held_without_a_page(archive.old_spans().unwrap().remove(0));
+    archive.record_page(&page_of(awaited.unwrap())).unwrap();
+    assert_eq!(archive.prune(LAST).unwrap(), 1);
+}

@@ -1,10 +1,11 @@
 //! Where a station or witness keeps its files, and the checks that they are its own.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use basin_archive::Archive;
+use basin_archive::{Archive, Keyed};
+use basin_protocol::observer;
 use basin_protocol::roster::Rosters;
 use basin_protocol::statement::Digest;
 use basin_reading::ReachId;
@@ -67,7 +68,29 @@ impl Home<'_> {
         {
             archive.expect_key(first_epoch);
         }
+        if let Ok(proof) = fs::read(self.restored_proof_path(charter.reach))
+            && let Some((key, first_epoch)) = observer::key(rosters, &proof)
+            && keys::load_pin(&pin_path)? == Some(key)
+        {
+            archive.publish_key(Keyed { key, first_epoch, proof: proof.into() });
+        }
         Ok(archive)
+    }
+
+    /// A witness's proof of a reach's key, for a backup.
+    pub fn proof_of_key(&self, reach: ReachId) -> Option<Vec<u8>> {
+        let restored = || fs::read(self.restored_proof_path(reach)).ok();
+        crate::store::spare_head(&keys::pin_path(self.identity, reach)).or_else(restored)
+    }
+
+    /// The witness serves this proof until it has a newer one. If no other node has any, clients could
+    /// otherwise neither export its history nor copy it.
+    pub fn restore_proof_of_key(&self, reach: ReachId, proof: &[u8]) -> std::io::Result<()> {
+        files::replace(&self.restored_proof_path(reach), proof, files::PUBLIC_MODE)
+    }
+
+    fn restored_proof_path(&self, reach: ReachId) -> PathBuf {
+        self.archive_dir(reach).join("restored-proof")
     }
 
     /// A share is one member's, but an archive may be copied to any server of the same charter.

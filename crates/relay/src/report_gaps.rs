@@ -12,10 +12,10 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::ReportRetention;
-use crate::reach::Reach;
+use crate::reach::{Reach, lock};
 use crate::reports::{Untaken, fetch};
 
-const LOOK_FOR_THE_KEY_EVERY: Duration = Duration::from_millis(200);
+const LOOK_EVERY: Duration = Duration::from_millis(200);
 const RETRY: Duration = Duration::from_secs(5);
 const LIST_EVERY: Duration = Duration::from_secs(600);
 
@@ -30,8 +30,10 @@ pub async fn fill(reach: &Arc<Reach>, source: &str, kept_epochs: u64) {
     loop {
         let open = reach.archive.open_epoch();
         let end = open.saturating_sub(1);
-        let Some(first_epoch) = reach.archive.earliest_epoch() else {
-            sleep(LOOK_FOR_THE_KEY_EVERY).await;
+        // Reports that the disk refuses are soon dropped from memory, so they must not close a gap.
+        let can_save = lock(&reach.unsaved).is_none();
+        let Some(first_epoch) = reach.archive.earliest_epoch().filter(|_| can_save) else {
+            sleep(LOOK_EVERY).await;
             continue;
         };
         if known.scope != reach.newest_roster().scope {
@@ -59,7 +61,7 @@ pub async fn fill(reach: &Arc<Reach>, source: &str, kept_epochs: u64) {
 pub async fn copy_floods(reach: Arc<Reach>, peer: String, rule: ReportRetention) {
     let mut done = BTreeSet::new();
     while reach.archive.keyed().is_none() {
-        sleep(LOOK_FOR_THE_KEY_EVERY).await;
+        sleep(LOOK_EVERY).await;
     }
     loop {
         match copy_listed(&reach, &peer, &rule, &mut done).await {
@@ -77,13 +79,21 @@ async fn copy_listed(
 ) -> Result<(), Untaken> {
     let client = &reach.services.client;
     let listed: Vec<Epoch> = client.get_json(peer, &reach.path("reports/held")).await?;
+    let floods: BTreeSet<Epoch> =
+        client.get_json(peer, &reach.path("reports/held?floods=yes")).await?;
     let old = rule.epochs_of_floods_alone(reach.archive.open_epoch());
     for span in listed.into_iter().map(ReportFiles::span_of) {
         let (first, end, rule) = (*span.start(), span.end().saturating_add(1), rule.clone());
         if end <= old.start || old.end <= first || done.contains(&first) {
             continue;
         }
-        let is_calm = spawn_blocking(move || rule.is_proved_calm(&span)).await?;
+        let (archive, is_a_flood) = (reach.archive.clone(), floods.contains(&first));
+        // The peer may have judged it by stages that have since been raised.
+        let judge = move || match archive.report_files().filter(|_| is_a_flood) {
+            Some(files) => files.note(Finding::Flood, first).map(|()| false),
+            None => Ok(rule.is_proved_calm(&span)),
+        };
+        let is_calm = spawn_blocking(judge).await??;
         let mut next = (!is_calm).then_some(first);
         while let Some(from) = next {
             next = fill_first_gaps(reach, peer, from..end, 0..0).await?;

@@ -7,7 +7,7 @@
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
-use basin_archive::{Archive, Finding, StoreError};
+use basin_archive::{Archive, Finding, ReportFiles, StoreError};
 use basin_reading::{Epoch, Outcome, Roster};
 use basin_residents::Place;
 
@@ -89,11 +89,11 @@ impl ReportRetention {
         };
         let now = latest.epoch.min(self.archive.schedule().epoch_at(basin_archive::now_ms()));
         let Range { start: first_of_floods, end: first_kept } = self.epochs_of_floods_alone(now);
-        let mut noted = Ok(());
+        let (mut noted, trusts_calm) = (Ok(()), !self.has_overlooked_a_flood(files));
         for span in files.spans() {
             let (first, is_old) = (*span.start(), *span.end() < first_kept);
-            let is_judged =
-                files.is(Finding::Flood, first) || !is_old && files.is(Finding::Calm, first);
+            let is_judged = files.is(Finding::Flood, first)
+                || !is_old && trusts_calm && files.is(Finding::Calm, first);
             if is_old && (*span.end() < first_of_floods || self.is_proved_calm(&span)) {
                 files.delete(first)?;
             } else if !is_judged {
@@ -131,8 +131,7 @@ impl ReportRetention {
         let alike = near.clone().rev().take_while(is_alike).last().map(|it| it..=*near.end());
         let flood_mm = newest.as_ref().and_then(|it| self.flood_mm(it, *span.end()));
         let Some((alike, flood_mm)) = alike.zip(flood_mm) else { return River::OnAnotherScale };
-        let outcomes = self.archive.outcomes(alike.clone()).into_iter().flatten();
-        if outcomes.filter_map(Outcome::level_mm).any(|it| it >= flood_mm) {
+        if self.reaches(flood_mm, &alike) {
             River::InFlood
         } else if self.archive.newest_owed(near.clone()).is_some() {
             River::Unknown
@@ -143,15 +142,40 @@ impl ReportRetention {
         }
     }
 
+    /// A flood may break so many gauges that nothing is signed. The reports are then its only record.
+    fn reaches(&self, flood_mm: i32, epochs: &RangeInclusive<Epoch>) -> bool {
+        let mut outcomes = epochs.clone().zip(self.archive.outcomes(epochs.clone()));
+        outcomes.any(|(epoch, outcome)| match outcome.and_then(Outcome::level_mm) {
+            Some(level_mm) => level_mm >= flood_mm,
+            None => self.archive.reports(epoch).iter().any(|it| it.level_mm >= flood_mm),
+        })
+    }
+
+    /// Whether a file that passed for calm reaches today's stage, which has then been lowered since.
+    fn has_overlooked_a_flood(&self, files: &ReportFiles) -> bool {
+        files.spans().iter().any(|span| {
+            let stage_mm = || self.stage_mm(&*self.archive.roster_at(*span.end())?);
+            files.is(Finding::Calm, *span.start())
+                && !files.is(Finding::Flood, *span.start())
+                && stage_mm().is_some_and(|it| self.reaches(it, span))
+        })
+    }
+
     fn first_epoch(&self) -> Epoch {
         self.archive.earliest_epoch().unwrap_or(0)
     }
 
     /// The level from which the reach was in flood at this epoch, on this roster's scale.
     fn flood_mm(&self, roster: &Roster, epoch: Epoch) -> Option<i32> {
-        let Some(place) = self.place.as_ref().filter(|it| !it.stages.is_empty()) else {
-            return Some(self.usual_mm(roster, epoch)?.saturating_add(FLOOD_RISE_MM));
-        };
+        if self.place.as_ref().is_some_and(|it| !it.stages.is_empty()) {
+            return self.stage_mm(roster);
+        }
+        Some(self.usual_mm(roster, epoch)?.saturating_add(FLOOD_RISE_MM))
+    }
+
+    /// The lowest stage, if it is on this roster's scale.
+    fn stage_mm(&self, roster: &Roster) -> Option<i32> {
+        let place = self.place.as_ref()?;
         let is_todays = share_a_scale(roster, &*self.archive.roster_in_force()?);
         let lowest_mm = place.stages.iter().map(|it| it.level_mm).min();
         lowest_mm.filter(|_| is_todays && place.datum_fault(roster).is_none())

@@ -14,7 +14,7 @@ use super::Api;
 use super::answer::{Answer, Cache, Params, Reach, Refusal, Span, parse_number, parse_step};
 use super::in_parts;
 use crate::wire::{MAX_REPORT_EPOCHS_PER_ANSWER, VoucherJson};
-use crate::{Archive, ReportFiles};
+use crate::{Archive, Finding};
 
 /// A disk that stalls for longer is like one that fails: reports are then served from memory.
 const SYNC_PATIENCE: Duration = Duration::from_secs(2);
@@ -97,9 +97,21 @@ pub async fn range(
     Ok(Cache::Never.on(([(CONTENT_TYPE, "application/json")], in_parts(array))))
 }
 
+#[derive(Deserialize)]
+pub struct Only {
+    floods: Option<String>,
+}
+
 /// The first epoch of each file of reports, so that a peer finds a year's floods with one question.
-pub async fn held(State(api): State<Arc<Api>>, Reach(archive): Reach) -> Answer {
+pub async fn held(
+    State(api): State<Arc<Api>>,
+    Reach(archive): Reach,
+    Params(only): Params<Only>,
+) -> Answer {
     api.require_relay()?;
-    let spans = archive.report_files().map(ReportFiles::spans).unwrap_or_default();
-    Ok(Cache::Never.on(Json(Vec::from_iter(spans.iter().map(|it| *it.start())))))
+    let firsts = archive.report_files().into_iter().flat_map(|files| {
+        let firsts = files.spans().into_iter().map(|it| *it.start());
+        firsts.filter(|first| only.floods.is_none() || files.is(Finding::Flood, *first))
+    });
+    Ok(Cache::Never.on(Json(Vec::from_iter(firsts))))
 }

@@ -35,6 +35,8 @@ pub enum Record {
     Readings(Vec<(Epoch, i32, Signature)>),
     /// The reach had no page yet, and the witness held every outcome from its first epoch on.
     FromTheStart,
+    /// The witnesses' word for the key and the first epoch. A witness checks it by its rosters as it starts.
+    ProofOfKey(Vec<u8>),
 }
 
 fn chained(before: [u8; 32], body: &[u8]) -> [u8; 32] {

@@ -1,4 +1,4 @@
-//! A witness's history: all that the reach's key has signed, and nothing else.
+//! A witness's history: all that the reach's key has signed, and the proof of that key.
 //!
 //! So every record proves itself, and one witness's backup serves for any other. A missed epoch is
 //! restored from its page. What the witness has voted is no part of it: a restored witness has forgotten
@@ -23,7 +23,10 @@ use serde::{Deserialize, Serialize};
 use super::coverage::Coverage;
 use super::file::{Reader, Record, Writer};
 use crate::show;
-use crate::system::{note, run_program, say};
+use crate::system::{note, now_ms, run_program, say};
+
+/// So many of the newest epochs may still lack an outcome.
+const OPEN_EPOCHS: u64 = 8;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Reach {
@@ -49,6 +52,7 @@ pub fn make(config: &Path, output: &Path) -> Result<()> {
         let reach = Reach { id, schedule: rosters.schedule(), charter, key: key.to_bytes() };
         let first_epoch = load_first_epoch(&pin_path(home.identity, id));
         tallies.push(copy(reach, first_epoch, &dir, &mut writer)?);
+        home.proof_of_key(id).map(|it| writer.add(&Record::ProofOfKey(it))).transpose()?;
     }
     charters.require_one()?;
     ensure!(!tallies.is_empty(), "{} has no history to back up", home.name);
@@ -88,7 +92,7 @@ fn copy(
     };
     add(Record::Reach(reach))?;
     // Pages first, so that the readings under each are on the disk by the time that they are read.
-    let (mut has_a_page, mut next_in_a_row) = (false, first_epoch);
+    let (mut has_a_page, mut first_lacking, mut newest) = (false, first_epoch, None);
     for pages in pages_on_disk(dir, reach.id)? {
         let pages = pages?;
         has_a_page |= !pages.is_empty();
@@ -97,11 +101,13 @@ fn copy(
     for outcomes in outcomes_on_disk(dir, reach.id)? {
         let outcomes = outcomes?;
         for (epoch, _) in &outcomes {
-            next_in_a_row = next_in_a_row.filter(|next| next == epoch).map(|next| next + 1);
+            first_lacking = first_lacking.map(|it| it + u64::from(it == *epoch));
+            newest = Some(*epoch);
         }
         add(Record::Readings(outcomes.into_iter().filter_map(signed).collect()))?;
     }
-    if !has_a_page && next_in_a_row > first_epoch {
+    let newest = newest.unwrap_or_else(|| reach.schedule.epoch_at(now_ms()));
+    if !has_a_page && first_lacking.is_some_and(|it| it.saturating_add(OPEN_EPOCHS) > newest) {
         add(Record::FromTheStart)?;
     }
     Ok(tally)
@@ -146,7 +152,8 @@ fn reaches_with_keys_in(dir: &Path) -> Result<Vec<ReachId>> {
 /// It only adds to the archives, so it loses nothing that is newer, and may be run again.
 pub fn restore(reader: Reader, first: Reach, config: &Path) -> Result<()> {
     let config = WitnessConfig::load(config)?;
-    let (home, served, mut restored) = (config.home(), Charters::sound(&config.charters)?, 0);
+    let (home, served, mut restored) =
+        (config.home(), Charters::sound(&config.charters)?, Vec::new());
     ensure!(
         home.identity.exists(),
         "put the witness's identity at {} first",
@@ -157,18 +164,26 @@ pub fn restore(reader: Reader, first: Reach, config: &Path) -> Result<()> {
         .with_context(|| format!("{} must be stopped, and its files usable", home.name))?;
     let outcome = read(reader, first, |reach, key| {
         let archive = open_archive(home, &served, reach, key)?;
-        restored += usize::from(archive.is_some());
+        restored.extend(archive.as_ref().map(Archive::reach));
         Ok(archive)
+    });
+    let outcome = outcome.and_then(|tallies| {
+        for Tally { reach, proof_of_key, .. } in
+            tallies.iter().filter(|it| restored.contains(&it.reach.id))
+        {
+            proof_of_key.iter().try_for_each(|it| home.restore_proof_of_key(reach.id, it))?;
+        }
+        Ok(tallies)
     });
     // Root may have made these files, and the witness must be able to write them.
     let mut chown = Command::new("chown");
-    chown.args(["-R", "--reference"]).args([home.identity, home.data_dir]);
+    chown.args(["-R", "--reference"]).args([home.identity, &home.data_dir.canonicalize()?]);
     let pins = served.iter().map(|it| pin_path(home.identity, it.charter().reach));
     let beside = pins.flat_map(|pin| [pin.with_extension("charter"), pin]);
     run_program(chown.args(beside.filter(|it| it.exists())))?;
     let tallies =
         outcome.context("the restore is not complete, though all that it has added is genuine")?;
-    ensure!(restored > 0, "{} serves none of the backup's reaches", home.name);
+    ensure!(!restored.is_empty(), "{} serves none of the backup's reaches", home.name);
     if let Err(lack) = require_whole(tallies) {
         note(format_args!("warning: {lack}"));
     }
@@ -243,7 +258,7 @@ impl Reach {
                 let forged = readings.par_chunks(share).find_map_first(|it| key.first_forged(it));
                 forged.map(|it| it.reading.epoch)
             }
-            Record::FromTheStart => None,
+            Record::FromTheStart | Record::ProofOfKey(_) => None,
             Record::Authority(_) | Record::Reach(_) => bail!("a record is out of place"),
         };
         forged.map_or(Ok(()), |epoch| bail!("a signature is false, at epoch {epoch}"))
@@ -264,7 +279,7 @@ fn add_to(archive: &Archive, record: &Record) -> Result<()> {
                 |&(epoch, level_mm, signature)| (epoch, Outcome::Signed { level_mm, signature });
             outcomes.extend(readings.iter().map(outcome));
         }
-        Record::Authority(_) | Record::Reach(_) | Record::FromTheStart => {}
+        Record::Authority(_) | Record::Reach(_) | Record::FromTheStart | Record::ProofOfKey(_) => {}
     }
     for conflict in archive.record(&outcomes)? {
         note(format_args!(
@@ -284,11 +299,20 @@ struct Tally {
     pages: u64,
     span: Option<(Epoch, Epoch)>,
     coverage: Coverage,
+    proof_of_key: Option<Vec<u8>>,
 }
 
 impl Tally {
     fn new(reach: Reach) -> Self {
-        Self { reach, readings: 0, missed: 0, pages: 0, span: None, coverage: Coverage::default() }
+        Self {
+            reach,
+            readings: 0,
+            missed: 0,
+            pages: 0,
+            span: None,
+            coverage: Coverage::default(),
+            proof_of_key: None,
+        }
     }
 
     fn count(&mut self, record: &Record) {
@@ -314,6 +338,7 @@ impl Tally {
                 }
                 self.readings += readings.len() as u64;
             }
+            Record::ProofOfKey(proof) => self.proof_of_key = Some(proof.clone()),
             Record::FromTheStart => self.coverage.trust_its_start(),
             Record::Authority(_) | Record::Reach(_) => {}
         }

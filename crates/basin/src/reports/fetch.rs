@@ -8,12 +8,14 @@ use anyhow::{Context, Result, ensure};
 use basin_cluster::Role;
 use basin_reading::{Epoch, GroupKey, Quorum, ReachId, Schedule, SignedVoucher, Voucher, bound_mm};
 use basin_relay::client::Client;
-use basin_relay::wire::{MAX_REPORT_EPOCHS_PER_ANSWER, OutcomeJson, ReachJson, ReportsJson};
+use basin_relay::wire::{
+    MAX_REPORT_EPOCHS_PER_ANSWER, OutcomeJson, ReachJson, ReportsJson, StatusJson,
+};
 use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, stream};
 
 use crate::source::{REQUEST_TIMEOUT, Reach};
-use crate::system::now_ms;
+use crate::system::{note, now_ms};
 
 const BATCH_TIMEOUT: Duration = Duration::from_secs(30);
 /// So many are fetched and checked side by side.
@@ -33,6 +35,8 @@ pub struct Batch {
     pub end: Epoch,
     /// How many reports it has left out.
     pub unproved: usize,
+    /// Why each relay that was asked gave no answer.
+    pub failures: Vec<String>,
 }
 
 impl Relays {
@@ -40,12 +44,32 @@ impl Relays {
     pub async fn find(reach: &Reach, key: GroupKey) -> Result<(Self, Range<Epoch>)> {
         let client = Client::new(REQUEST_TIMEOUT);
         let ask = async |address: &String| {
-            let listed: Vec<ReachJson> = client.get_json(address, "/v1/reaches").await.ok()?;
-            Some((address.clone(), listed.iter().find(|it| it.reach == reach.id)?.first_epoch))
+            let listed = client.get_json::<Vec<ReachJson>>(address, "/v1/reaches").await;
+            let Some(listed) = listed.into_iter().flatten().find(|it| it.reach == reach.id) else {
+                note(format_args!(
+                    "warning: {address} does not answer for {}, and may have more reports",
+                    reach.id
+                ));
+                return None;
+            };
+            Some((address.clone(), listed.first_epoch))
         };
         let relays = reach.servers.iter().filter(|it| it.role.is_none_or(|it| it == Role::Relay));
         let answers = join_all(relays.map(|it| ask(&it.address))).await;
         let (addresses, firsts): (Vec<_>, Vec<_>) = answers.into_iter().flatten().unzip();
+        // A reading proves that its epoch has come, though this machine's clock may be slow.
+        let path = format!("/v1/reaches/{}/status", reach.id);
+        let signed_before = async |address: &String| {
+            let signed = client
+                .get_json::<StatusJson>(address, &path)
+                .await
+                .ok()?
+                .latest?
+                .signed_reading()?;
+            signed.verify(&key).is_ok().then(|| signed.reading.epoch + 1)
+        };
+        let ends = join_all(addresses.iter().map(signed_before)).await.into_iter().flatten();
+        let end = ends.fold(reach.schedule.epoch_at(now_ms()), Epoch::max);
         let first = firsts.into_iter().min().with_context(|| {
             format!(
                 "no relay of {} answers, and only relays keep reports: give one's URL",
@@ -54,7 +78,7 @@ impl Relays {
         })?;
         let checker = Checker { reach: reach.id, schedule: reach.schedule, key };
         let relays = Self { client: Client::new(BATCH_TIMEOUT), addresses, checker };
-        Ok((relays, first..reach.schedule.epoch_at(now_ms())))
+        Ok((relays, first..end))
     }
 
     pub fn batches(&self, epochs: Range<Epoch>, every: u64) -> impl Stream<Item = Result<Batch>> {
@@ -94,7 +118,7 @@ impl Relays {
         }
         let is_answered = failures.len() < self.addresses.len();
         ensure!(is_answered, "the list stops before epoch {start}: {}", failures.join("; "));
-        Ok(Batch { epochs: found.into_values().collect(), end, unproved })
+        Ok(Batch { epochs: found.into_values().collect(), end, unproved, failures })
     }
 }
 

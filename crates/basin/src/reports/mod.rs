@@ -67,6 +67,8 @@ pub async fn run(args: Args) -> Result<()> {
     let mut plot = Plot::new(reach.id, reach.schedule, epochs.clone(), every);
     let (mut progress, mut last_voucher) = (Progress::new(reach.schedule), None);
     let (mut batches, mut unproved) = (pin!(relays.batches(epochs.clone(), every)), 0);
+    let (mut without_reports, mut failure) =
+        (epochs.end.saturating_sub(epochs.start).div_ceil(every), None);
     while let Some(batch) = batches.try_next().await? {
         for json in &batch.epochs {
             let mut rows = Vec::new();
@@ -80,6 +82,8 @@ pub async fn run(args: Args) -> Result<()> {
             }
         }
         unproved += batch.unproved;
+        without_reports -= batch.epochs.len() as u64;
+        failure = failure.or(batch.failures.into_iter().next());
         progress.show(batch.end, &epochs);
     }
     if unproved > 0 {
@@ -90,6 +94,14 @@ pub async fn run(args: Args) -> Result<()> {
         "no relay has reports of {} from that time. They keep them for a week, unless `report_days` says otherwise",
         reach.id
     );
+    if let Some(failure) = failure {
+        note(format_args!(
+            "warning: a relay that may have more reports failed to answer: {failure}"
+        ));
+    }
+    if without_reports > 0 {
+        note(format_args!("warning: found no report of {without_reports} epochs in that time"));
+    }
     if let Some(path) = &args.plot {
         let svg = plot.draw(args.around.map(|it| *it.span_ms().start()))?;
         std::fs::write(path, svg).with_context(|| format!("cannot write {}", path.display()))?;

@@ -31,6 +31,7 @@ use mark::MarkFile;
 use parts::Parts;
 use secrets::Secrets;
 use spares::Spares;
+pub(crate) use spares::spare_head;
 
 pub type Saved = BTreeMap<Label, Zeroizing<Vec<u8>>>;
 

@@ -14,7 +14,7 @@ use std::fs::{File, OpenOptions};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use basin_archive::blocks::write_at;
 use basin_protocol::machine::Label;
@@ -134,6 +134,12 @@ impl Parts {
         }
         Ok(file)
     }
+}
+
+/// The sound values in a table that its owner may be writing.
+pub fn peek(path: &Path) -> io::Result<Saved> {
+    let found = Zeroizing::new(basin_archive::read_all_that_can_be(path)?);
+    Ok((0..found.len()).step_by(SECTOR_BYTES).filter_map(|at| decode(&found[at..])).collect())
 }
 
 fn encode(Label(label): &Label, value: &[u8]) -> Secret {

@@ -10,10 +10,10 @@ use std::{io, thread};
 use anyhow::{Context, Result};
 use basin_protocol::log::{PART_PREFIX, POST_PREFIX, Post};
 use basin_protocol::machine::Label;
-use basin_protocol::statement::decode;
+use basin_protocol::statement::{decode, encode, load};
 
 use super::Saved;
-use super::parts::Parts;
+use super::parts::{self, Parts};
 use super::spare_locks::SpareLocks;
 use crate::keys;
 
@@ -59,6 +59,16 @@ impl Spares {
         })?;
         written.map(|()| done).with_context(|| format!("cannot write {}", parts.path.display()))
     }
+}
+
+/// The log's newest head among the spares of a witness, which may be running. It is public, and proves the key.
+pub fn spare_head(pin_path: &Path) -> Option<Vec<u8>> {
+    let saved = parts::peek(&keys::parts_path(pin_path)).ok()?;
+    let heads = load(&saved, POST_PREFIX).filter_map(|post| match post {
+        Post::Head(head) => Some(head),
+        _ => None,
+    });
+    heads.max_by_key(|it| it.value.entry.slot).map(|it| encode(&it))
 }
 
 fn brings_back_shares(Label(label): &Label, value: &[u8]) -> bool {

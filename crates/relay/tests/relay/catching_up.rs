@@ -372,3 +372,20 @@ async fn a_relay_that_has_no_key_at_all_sends_a_cache_on_to_another() {
     socket.read_to_string(&mut answer).unwrap();
     assert!(answer.starts_with("HTTP/1.1 403"), "{answer}");
 }
+
+#[tokio::test]
+async fn a_leaver_copies_nothing_from_before_its_limit() {
+    let mut rig = Rig::new(Group::unhurried(), 900);
+    rig.start(0..1);
+    let (now, leaver) = (rig.group.now(), crate::rig::Node::new(1, rig.group.schedule));
+    rig.witnesses[0].hold(&rig.group.history(rig.first_epoch..now, &[]));
+    leaver.record(&[rig.group.reading(now - 1)]);
+    leaver.archive.limit_history(Duration::from_millis(300 * rig.group.schedule.period_ms));
+    let (archive, rosters) = (leaver.archive.clone(), rig.rosters.clone());
+    basin_relay::leaver::keep_whole(archive, rosters, None, Vec::new(), &rig.config.pin_dir, drop)
+        .unwrap();
+    let has_the_rest = async || leaver.archive.newest_gap(now - 300..=now - 1).is_none();
+    eventually("it holds what it is to keep", has_the_rest).await;
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    assert_eq!(leaver.archive.newest(0..=now - 500), None);
+}

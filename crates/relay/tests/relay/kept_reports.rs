@@ -4,7 +4,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use basin_archive::{Keyed, ReportFiles};
+use basin_archive::{Finding, Keyed, ReportFiles};
 use basin_protocol::roster::Change;
 use basin_reading::{Epoch, Member, Schedule};
 use basin_relay::ReportRetention;
@@ -73,9 +73,12 @@ fn a_floods_reports_outlast_a_new_datum_and_a_mistyped_stage() {
 
 #[test]
 fn a_stage_that_is_corrected_in_time_saves_a_floods_reports() {
-    let mut relay = Flooded::new(true);
-    assert_eq!(relay.prune(20, place(30_000, None)), [true, true]);
-    assert_eq!(relay.prune(7, place(3000, None)), [true, false]);
+    for young_for_days in [7, 20] {
+        let mut relay = Flooded::new(true);
+        assert_eq!(relay.prune(20, place(30_000, None)), [true, true]);
+        assert!(relay.prune(young_for_days, place(3000, None))[0]);
+        assert_eq!(relay.prune(7, place(303_000, Some("NAVD88"))), [true, false]);
+    }
 }
 
 #[test]
@@ -119,9 +122,12 @@ fn file(rig: &Rig, number: u64, extension: &str) -> PathBuf {
 async fn an_emptied_relay_copies_the_reports_of_an_old_flood() {
     let mut rig = Rig::new(Group::unhurried(), 200 * 24);
     let crest = rig.first_epoch + 24;
-    let _peer = peer_with(&mut rig, &[crest]);
+    let peer = peer_with(&mut rig, &[crest]);
+    peer.archive.report_files().unwrap().note(Finding::Flood, crest).unwrap();
     rig.start(0..1);
-    until_holding(&rig.relay(), crest, 30).await;
+    let relay = rig.relay();
+    until_holding(&relay, crest, 30).await;
+    assert!(relay.archive.report_files().unwrap().is(Finding::Flood, crest));
 }
 
 #[tokio::test]
@@ -196,4 +202,45 @@ async fn reports_are_on_the_disk_before_a_client_has_them() {
     assert_eq!(served(&relay, epoch).await.unwrap().reports.len(), 27);
     rig.config.data_dir.push("r07/reports");
     assert_eq!(keeper(&rig).archive.reports(epoch).len(), 27);
+}
+
+#[test]
+fn the_reports_of_a_flood_that_nobody_could_sign_are_kept() {
+    let mut relay = Flooded::new(false);
+    relay.node.record(&[(relay.epochs[0], basin_reading::Outcome::Missed)]);
+    assert_eq!(relay.prune(7, place(1400, None)), [true, false]);
+}
+
+#[tokio::test]
+async fn live_reports_that_the_disk_refused_are_fetched_once_it_takes_them() {
+    let mut rig = Rig::new(Group::on(Schedule { period_ms: 400, phase_ms: 0 }), 0);
+    let epoch = rig.first_epoch + 3;
+    let _peer = peer_with(&mut rig, &[epoch]);
+    let obstacle = file(&rig, epoch / 720, "reports");
+    fs::create_dir(&obstacle).unwrap();
+    let relay = rig.relay();
+    relay.archive.publish_voucher(rig.group.vouch_for(rig.rosters.charter()));
+    relay.archive.publish_reports(epoch, &doubtful(&rig, epoch));
+    rig.start(0..1);
+    eventually("the search for gaps is due", async || rig.group.now() > epoch + 9).await;
+    let warns = || relay.archive.status().warnings.iter().any(|it| it.contains("not being kept"));
+    eventually("it warns", async || warns()).await;
+    // Later reports push them out of the memory.
+    relay.archive.publish_reports(epoch + 25, &[]);
+    eventually("it has nothing left to save", async || !warns()).await;
+    fs::remove_dir(obstacle).unwrap();
+    until_holding(&relay, epoch, 30).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the witness has dropped them")]
+async fn known_issue_reports_outlast_a_long_absence_of_every_relay() {
+    let mut rig = Rig::new(Group::unhurried(), 40);
+    let (epoch, witness) = (rig.first_epoch, rig.witnesses[0].archive.clone());
+    for epoch in [epoch, epoch + 39] {
+        witness.publish_reports(epoch, &doubtful(&rig, epoch));
+    }
+    assert!(!witness.reports(epoch).is_empty(), "the witness has dropped them");
+    rig.start(0..1);
+    until_holding(&rig.relay(), epoch, 27).await;
 }

@@ -98,6 +98,11 @@ impl Reach {
 
     fn summary(&mut self, told: &Status) -> basin_archive::Status {
         let mut warnings = told.warnings.clone();
+        if self.role == Role::Witness && self.archive.lacks_old_history() {
+            warnings.push(
+                "it lacks old history: empty no other witness until it has copied that".into(),
+            );
+        }
         warnings.extend(self.gauge_fault().map(|cause| format!("{}: {cause}", gauge::WARNING)));
         // The witnesses are told only the first warning, and a broken spare must hide no other.
         let [on_second_link, broken_second_link] = self.links.second_link_warnings();
