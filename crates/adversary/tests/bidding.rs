@@ -40,27 +40,27 @@ fn assert_the_bids_converge(world: &mut World) {
     assert!(world.latency_ms(epoch).is_some_and(|ms| ms < world.plan.period_ms));
 }
 
-/// Of 7 stations one is dead, so the last readings break a tie. Two witnesses have seen neither of those.
+/// Of 7 stations one is dead, so the last readings break a tie. Two witnesses lack the earlier of those,
+/// and so expect a rise where the others expect a fall.
 #[test]
 fn a3_witnesses_that_hold_different_readings_still_agree() {
     let (mut world, witnesses) = reach_of(7, |plan| plan);
     world.crash(0);
     (1..7).for_each(|id| world.shift_gauge(id, 10 * id as i32 - 200));
     world.run_epochs(4);
-    let unaware = [witnesses[2], witnesses[3]];
-    world.lose(move |letter, message| {
-        let is_a_signature =
-            matches!(message, Message::History(_) | Message::ToWitness(ToWitness::Signing(_)));
-        let is_a_vote = matches!(message, Message::ToWitness(ToWitness::Epochs(it)) if !matches!(it, Prevote(..)));
-        unaware.contains(&letter.to) && (is_a_signature || is_a_vote)
-    });
-    let base_mm = world.plan.river.base_mm;
     let peak = world.epoch() + 1;
     for id in 1..7 {
-        let level_mm = base_mm + 10 * id as i32;
-        world.set_gauge(id, move |epoch| Some(level_mm + if epoch <= peak { 200 } else { 0 }));
+        let level_mm = world.plan.river.base_mm + 10 * id as i32;
+        let rise_mm = move |epoch: u64| [-200, 600, 100].get((epoch + 1 - peak) as usize).copied();
+        world.set_gauge(id, move |epoch| Some(level_mm + rise_mm(epoch).unwrap_or(0)));
     }
-    world.run_epochs(2);
+    world.run_to_ms(world.roster().schedule.tick_ms(peak + 2) - 1);
+    let unaware = [witnesses[2], witnesses[3]];
+    world.lose(move |letter, it| unaware.contains(&letter.to) && matches!(it, Message::History(_)));
+    for id in unaware {
+        world.node_mut(id).disk.outcomes.remove(&peak).unwrap();
+    }
+    world.run_for_ms(1);
     assert_the_bids_converge(&mut world);
 }
 
