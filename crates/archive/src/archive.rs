@@ -325,13 +325,18 @@ impl Archive {
     }
 
     /// Whether no outcome that it holds before `end` is of an epoch that its page left undecided (K8).
-    /// `None` until it holds all those pages. It reads each of them.
+    /// `None` until it holds the pages of all those outcomes. It reads each of them.
     pub fn is_all_decided_by_pages(&self, end: Epoch) -> Option<bool> {
-        let epochs = self.earliest_epoch()?..end;
-        if !epochs.is_empty() && !self.is_paged(&(epochs.start..=end - 1)) {
+        let firsts = (self.earliest_epoch()?..end).step_by(Page::EPOCHS as usize);
+        // The last page always counts, for the others may need this node to sign that.
+        let matters = |&first: &Epoch| {
+            first + Page::EPOCHS >= end || self.newest(first..=first + Page::EPOCHS - 1).is_some()
+        };
+        let mut unpaged = firsts.clone().filter(|it| !self.is_paged(&(*it..=*it)));
+        if unpaged.any(|it| matters(&it)) {
             return None;
         }
-        for first in epochs.step_by(Page::EPOCHS as usize) {
+        for first in firsts.filter(matters) {
             let undecided = self.page(first)?.page.undecided;
             if undecided.iter().any(|&epoch| self.outcome(epoch).is_some()) {
                 return Some(false);

@@ -6,10 +6,10 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use basin_cluster::{Role, add_kept_rosters};
+use basin_cluster::Role;
 use basin_node::config::{check_address, read_toml};
 use basin_node::files::check_claim;
-use basin_node::keys::{load_identity, load_pin, pin_path};
+use basin_node::keys::{add_kept_rosters, load_identity, load_pin, pin_path};
 use basin_node::{CharterFile, Charters, Home, SensorConfig, StationConfig, Trace, WitnessConfig};
 use basin_protocol::roster::Rosters;
 use basin_reading::{NodeKey, ReachId};

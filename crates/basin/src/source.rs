@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use basin_cluster::{Layout, Plan, Role, Site, add_kept_rosters};
+use basin_cluster::{Layout, Plan, Role, Site};
 use basin_node::config::read_toml;
-use basin_node::keys::{load_pin, pin_path};
+use basin_node::keys::{add_kept_rosters, load_pin, pin_path};
 use basin_node::{CharterFile, MemberEntry};
 use basin_protocol::log::check_head;
 use basin_protocol::roster::{BadRoster, Rosters};

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::thread;
@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use basin_node::{CharterFile, keys};
 use basin_protocol::roster::{KnownRoster, Rosters};
-use basin_protocol::statement::decode;
 use basin_reading::ReachId;
 
 use crate::liars::{self, Liars};
@@ -108,16 +107,9 @@ fn is_gone_for_good(layout: &Layout, plan: &Plan, name: &str) -> bool {
 fn rosters_known_here(layout: &Layout, plan: &Plan, reach: ReachId) -> Result<Rosters> {
     let mut rosters = CharterFile::load_rosters(&layout.charter(reach))?;
     for site in plan.sites.iter().filter(|site| site.serves(reach)) {
-        add_kept_rosters(&mut rosters, &keys::pin_path(&layout.identity(&site.name), reach));
+        keys::add_kept_rosters(&mut rosters, &keys::pin_path(&layout.identity(&site.name), reach));
     }
     Ok(rosters)
-}
-
-/// Adds those that a node or relay has learned, which lie beside the key that it pins.
-pub fn add_kept_rosters(rosters: &mut Rosters, pin_path: &Path) {
-    for amendment in keys::load_rosters(pin_path).iter().map_while(|bytes| decode(bytes).ok()) {
-        rosters.restore(&amendment, 0).ok();
-    }
 }
 
 /// Stops every process whose pid file names it, or that `up` has started and has no pid file yet.

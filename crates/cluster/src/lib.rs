@@ -20,7 +20,7 @@ mod river;
 
 pub use blueprint::{Blueprint, Timing, read_hosts};
 pub use hosts::{mark_as_lost, pack_newcomer};
-pub use launch::{Launch, Started, add_kept_rosters, down, up};
+pub use launch::{Launch, Started, down, up};
 pub use layout::Layout;
 pub use manifest::{Manifest, Process};
 pub use plan::{Plan, Role, Site, Traces, parse_station_name, station_name};

@@ -153,6 +153,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "pushed off")]
+    fn known_issue_a_thousand_addresses_push_a_site_off_the_list() {
+        let (mut list, now) = (List::default(), Instant::now());
+        add(&mut list, 0, "w5", now);
+        (1..=1000).for_each(|number| add(&mut list, number, number, now));
+        assert!(list.0.iter().any(|it| it.1.entry.name == "w5"), "the site is pushed off");
+    }
+
+    #[test]
     fn only_a_site_that_renews_stays_and_it_is_listed_once() {
         let (mut list, began) = (List::default(), Instant::now());
         add(&mut list, 1, "gone", began);

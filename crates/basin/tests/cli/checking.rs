@@ -106,3 +106,13 @@ fn a_desks_status_fails_for_a_damaged_charter_and_for_dead_witnesses_even_into_a
     succeeded(rig.shell("rm desk/r01.pem"));
     assert!(rig.said("status desk").contains("NO WITNESS ANSWERS") && fails_unread("status desk"));
 }
+
+#[test]
+fn a_witness_does_not_start_on_anothers_identity() {
+    let rig = Rig::init("--reaches 1 --stations 3");
+    succeeded(rig.shell("cp b/nodes/w2/identity.key b/nodes/w1"));
+    let start =
+        format!("timeout 60 '{}' witness b/nodes/w1/config.toml", env!("CARGO_BIN_EXE_basin"));
+    let said = String::from_utf8(rig.shell(&start).stderr).unwrap();
+    assert!(said.contains("is the identity of w2, not of w1"), "{said}");
+}

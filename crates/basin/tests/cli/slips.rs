@@ -179,3 +179,16 @@ fn a_station_that_waits_for_its_charter_takes_it_from_a_second_join() {
     rig.ok(&join);
     eventually("its start", || ask(&address, "/healthz"));
 }
+
+#[test]
+#[should_panic(expected = "outranks")]
+fn known_issue_the_next_orders_of_a_restored_authority_do_not_kill_unsent_ones() {
+    let rig = chartered();
+    let sign = "order set o --charter desk/r01.toml --authority authority.key --delta-ms 140";
+    rig.ok(sign);
+    rig.shell("cp -r list-numbers saved");
+    (2..=3).for_each(|_| _ = rig.ok(sign));
+    rig.shell("cp saved/* list-numbers");
+    rig.ok(sign);
+    assert!(!rig.ok("order show o").contains("list 2,"), "the unsent list 3 outranks it");
+}

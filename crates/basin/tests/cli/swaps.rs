@@ -335,6 +335,7 @@ fn r4_a_witness_that_no_reach_needs_destroys_its_identity_and_goes_on_serving() 
     let (rig, _) =
         signing("--reaches 2 --stations 4 --witnesses 1 --relays 1 --period-ms 1000 --delta-ms 70");
     let (identity, first) = (rig.path("b/nodes/w1/identity.key"), rig.reading_after("w1", 0));
+    let secret = rig.shell("sed -n 2p b/nodes/w1/identity.key | base64 -d | tail -c 32").stdout;
     rig.ok("swap b --out w1 --in w2");
     let has_page = |reach| rig.get_json("w2", &format!("/v1/reaches/{reach}/pages/latest"));
     eventually("a page", || has_page("r01"));
@@ -351,9 +352,27 @@ fn r4_a_witness_that_no_reach_needs_destroys_its_identity_and_goes_on_serving() 
         eventually("the other reach's key", || rig.get("w1", "/v1/reaches/r02/key.pem"));
     };
     returns_old_and_new_readings();
+    assert!(!stack_of(rig.pid("w1")).windows(secret.len()).any(|it| it == secret));
     rig.kill("w1");
     let _leaver = Stopped::spawn(rig.basin("witness b/nodes/w1/config.toml"));
     returns_old_and_new_readings();
+}
+
+/// The first thread's. Only root may read it on most machines.
+fn stack_of(pid: i32) -> Vec<u8> {
+    use std::os::unix::fs::FileExt;
+    let Ok(memory) = fs::File::open(format!("/proc/{pid}/mem")) else {
+        writeln!(std::io::stderr(), "SKIPPED a check: another process's memory cannot be read")
+            .unwrap();
+        return Vec::new();
+    };
+    let maps = fs::read_to_string(format!("/proc/{pid}/maps")).unwrap();
+    let line = maps.lines().find(|it| it.ends_with("[stack]")).unwrap();
+    let mut bounds = line.split(['-', ' ']).map(|it| u64::from_str_radix(it, 16).unwrap());
+    let (start, end) = (bounds.next().unwrap(), bounds.next().unwrap());
+    let mut stack = vec![0; (end - start) as usize];
+    memory.read_exact_at(&mut stack, start).unwrap();
+    stack
 }
 
 /// It has nowhere to save the next roster.

@@ -186,3 +186,11 @@ fn a_witness_that_was_there_all_along_has_replaced_nobody() {
     let refusal = plan_in(&register, &idle(), &[swap("s14", "s13")]).err().unwrap();
     assert!(refusal.to_string().contains("did not take its place"));
 }
+
+/// A command that is killed takes nothing back, so only the expiry ends its steps.
+#[test]
+#[should_panic(expected = "outlives its command")]
+fn known_issue_a_step_beside_earlier_orders_lasts_as_long_as_those() {
+    let draft = plan(&waiting(&[eviction()]), &[delta(100)]);
+    assert!(draft.list.expires_ms <= 1000, "the step outlives its command");
+}
