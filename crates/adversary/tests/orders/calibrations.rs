@@ -118,3 +118,18 @@ fn o11_a_witness_that_learns_of_a_calibration_after_the_tick_has_kept_the_report
     world.run_epochs(6);
     assert_eq!(world.level_mm(first + 4), Some(STAGE_MM + ZERO_MM));
 }
+
+#[test]
+fn o11_a_calibration_that_lapses_holds_up_no_later_epoch() {
+    let (mut world, step) = still_river();
+    world.lose(|_, message| {
+        let Message::ToWitness(ToWitness::Records(it)) = message else { return false };
+        let consensus::Message::Proposal(proposal) = *it else { return false };
+        proposal.statement.motions.iter().any(|it| it.value().entry.deed.makes_a_roster())
+    });
+    let list = world.sign_list(vec![step], BTreeSet::new(), 10_000);
+    world.hand_in(&Order::List(list.clone()));
+    world.run_epochs(3);
+    assert_eq!(world.log().unwrap().orders.number, list.statement.number);
+    assert!(world.run_epochs(3).all(|it| world.level_mm(it) == Some(STAGE_MM)));
+}

@@ -70,7 +70,7 @@ pub const HELP: &[(&str, &str)] = &[
     ("basin_relay_witnesses_heard", "Witnesses that the relay is following."),
     ("basin_relay_forgeries_total", "Forged readings, pages and proofs that servers have given the relay."),
     // Dams.
-    ("basin_dam_quality", "The quality register: 0 no reading, 1 good, 2 missed, 3 conflict, 4 time unverified."),
+    ("basin_dam_quality", "The quality register: 0 no reading, 1 good, 2 missed, 3 conflict, 4 time unverified, 5 other datum."),
     ("basin_dam_level_mm", "The level that the dam holds, whatever its quality."),
     ("basin_dam_age_seconds", "How long ago the dam's level was measured. Absent while the time is unverified."),
     ("basin_dam_sources", "Sources in the dam's configuration."),
