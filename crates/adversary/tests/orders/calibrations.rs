@@ -122,14 +122,15 @@ fn o11_a_witness_that_learns_of_a_calibration_after_the_tick_has_kept_the_report
 #[test]
 fn o11_a_calibration_that_lapses_holds_up_no_later_epoch() {
     let (mut world, step) = still_river();
-    world.lose(|_, message| {
-        let Message::ToWitness(ToWitness::Records(it)) = message else { return false };
-        let consensus::Message::Proposal(proposal) = *it else { return false };
-        proposal.statement.motions.iter().any(|it| it.value().entry.deed.makes_a_roster())
-    });
     let list = world.sign_list(vec![step], BTreeSet::new(), 10_000);
     world.hand_in(&Order::List(list.clone()));
+    assert!(
+        world.run_until(MINUTE_MS, |it| it.log().unwrap().orders.number == list.statement.number)
+    );
+    let witnesses = world.ids(Role::Witness);
+    witnesses.iter().for_each(|id| world.pause(*id));
     world.run_epochs(3);
-    assert_eq!(world.log().unwrap().orders.number, list.statement.number);
+    witnesses.iter().for_each(|id| world.resume(*id));
+    world.run_epochs(2);
     assert!(world.run_epochs(3).all(|it| world.level_mm(it) == Some(STAGE_MM)));
 }

@@ -24,12 +24,19 @@ use crate::statement::Signed;
 pub fn propose(at: &Situation, readiness: &Readiness) -> Option<Deed> {
     let ready = readiness.all();
     let review = review(at, &ready)?;
-    match at.log.higher_list() {
+    let deed = match at.log.higher_list() {
         Some((list, _)) => {
             at.log.may_adopt(at.time_ms, at.rosters, list).then(|| Deed::Adoption(list.clone()))
         }
         None => review.enactments().next().map(|it| Deed::Enactment(Box::new(it))),
-    }
+    };
+    // A calibration that has lapsed still holds up levels. No clock shows that it was not settled
+    // elsewhere, so another record must take its slot (O11).
+    deed.or_else(|| {
+        let is_held_up =
+            at.standing_list().is_none() && scale_in_doubt_from(at.rosters, at.log).is_some();
+        is_held_up.then_some(Deed::Pass)
+    })
 }
 
 pub fn approves(at: &Situation, deed: &Deed) -> bool {
