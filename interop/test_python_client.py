@@ -103,6 +103,15 @@ def test_a_stream_waits_for_a_relay_that_is_down_while_a_liar_denies(connect: Co
     assert first(2, connect(liar, saying(epochs=["", [reading(2, 1)]])).stream(after=1)) == [2, 3]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client cannot check `missed`")
+def test_known_issue_a_liar_hides_nothing_while_the_relay_is_down_for_long(
+    connect: Connect, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(basin_client.reach, "DISPUTE_S", 0)
+    liar = saying(stream=[reading(3, 1)], epochs=[marked(2, "missed")])
+    assert first(1, connect(liar, saying(epochs=["", [reading(2, 1)]])).stream(after=1)) == [2]
+
+
 def test_a_stream_from_zero_begins_at_the_first_epoch(connect: Connect) -> None:
     relay = saying(stream=[reading(10**9 + 1, 1)], epochs=[[reading(10**9, 1)]])
     assert first(2, connect(relay).stream(after=0)) == [10**9, 10**9 + 1]

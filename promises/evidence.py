@@ -138,7 +138,11 @@ def judge_history(judge: Judge, answer: dict, reach: str) -> None:
     def step_of(epoch: int) -> int:
         return world.tick(reach, epoch) // (1000 * int(asked["step"]))
 
-    # Each `unknown` row has been judged above, like any other answer about its epoch.
+    # A step may have one `unknown` row, before its reading. Whether the server may lack that epoch
+    # has been judged above.
+    places = [(step_of(it["epoch"]), it["status"] != "unknown") for it in rows]
+    is_in_order = epochs == sorted(set(epochs)) and places == sorted(set(places))
+    is_placed = is_in_order and all(it in span for it in epochs)
     rows = [it for it in rows if it["status"] != "unknown"]
     epochs = [it["epoch"] for it in rows]
     lost = max((it for it in world.disks[name] if it < answer["t"]), default=0)
@@ -150,5 +154,5 @@ def judge_history(judge: Judge, answer: dict, reach: str) -> None:
     ]
     firsts = {step_of(it): it for it in sorted(held + epochs, reverse=True) if it in span}
     are_signed = all(is_genuine(judge.reaches[reach]["public_key"], it) for it in rows)
-    is_right = are_signed and epochs == sorted(firsts.values())
+    is_right = is_placed and are_signed and epochs == sorted(firsts.values())
     judge.check(101, is_right, "a step does not have just its first reading", evidence)

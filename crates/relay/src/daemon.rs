@@ -170,6 +170,11 @@ impl Relay {
             let kept =
                 ReportRetention::new(reach.archive.clone(), &self.config, None).kept_epochs();
             for peer in &self.config.peers {
+                tasks.spawn(crate::peers::hear_warnings(
+                    reach.clone(),
+                    peer.clone(),
+                    self.alerts.clone(),
+                ));
                 tasks.spawn(crate::peers::run(reach.clone(), peer.clone(), kept));
             }
         }

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use basin_residents::AlertMemory;
 use tokio::time::{sleep, timeout};
 
 use crate::client::ClientError;
@@ -32,6 +33,20 @@ pub async fn run(reach: Arc<Reach>, peer: String, report_epochs: u64) {
         mend::fill_gaps(&reach, &peer),
         crate::report_gaps::fill(&reach, &peer, report_epochs)
     );
+}
+
+/// While a warning stands here, it keeps asking which stands at the peer. Never returns.
+pub async fn hear_warnings(reach: Arc<Reach>, peer: String, alerts: AlertMemory) {
+    let id = reach.archive.reach();
+    loop {
+        if alerts.has_warning(id)
+            && let Ok(answer) =
+                reach.services.client.get(&peer, &format!("/alerts/{id}/standing")).await
+        {
+            alerts.hear(id, &peer, &answer.body);
+        }
+        sleep(RETRY).await;
+    }
 }
 
 async fn listen(reach: &Arc<Reach>, peer: &str) -> Result<(), Fault> {

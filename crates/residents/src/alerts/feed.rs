@@ -4,11 +4,11 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use askama::Template;
-use axum::Router;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
 use axum::routing::get;
+use axum::{Json, Router};
 use basin_archive::{Cache, Refusal, Segments, Sharing, now_ms};
 use basin_reading::ReachId;
 
@@ -41,6 +41,7 @@ pub fn routes(basin: Arc<Basin>, feed: Feed) -> Router {
     Router::new()
         .route("/alerts.atom", get(move |basin, sharing| list(basin, sharing, feed)))
         .route("/alerts.html", get(readable_list))
+        .route("/alerts/{reach}/standing", get(standing))
         .route("/alerts/{reach}/{name}", get(message))
         .with_state(basin)
 }
@@ -92,6 +93,14 @@ async fn list(
         Ok(Cache::Polled.on(render("application/atom+xml", &listing)?))
     };
     sharing.answer("alerts.atom", basin.alerts_revision(), atom).await
+}
+
+/// For the relay's peers.
+async fn standing(
+    State(basin): State<Arc<Basin>>,
+    Segments(reach): Segments<String>,
+) -> Result<Response, Refusal> {
+    Ok(Cache::Polled.on(Json(basin.reach(&reach)?.given.borrow().standing_warning())))
 }
 
 /// A bare epoch stands for the newest message that carries that reading, so its answer may change.

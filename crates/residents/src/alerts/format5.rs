@@ -20,6 +20,29 @@ struct File {
     shown: Shown,
     cancels: Vec<Cancel>,
     author: Option<Author>,
+    handover: Option<Handover>,
+    /// `Cancel`s that were waiting for the next reading.
+    #[serde(default)]
+    owed: Vec<Cancel>,
+}
+
+/// Warnings that former senders have given in this flood, and have not cancelled.
+#[derive(Deserialize)]
+struct Handover {
+    formers: Vec<Author>,
+    warning: Replaced,
+    #[serde(default)]
+    earlier: Vec<(Epoch, u64)>,
+}
+
+impl Handover {
+    fn into_cancels(mut self) -> impl Iterator<Item = Cancel> {
+        let Replaced { epoch, time_ms, .. } = self.warning;
+        self.earlier.push((epoch, time_ms));
+        let cancel =
+            move |it| Cancel { epoch, time_ms, warnings: self.earlier.clone(), former: Some(it) };
+        self.formers.into_iter().map(cancel)
+    }
 }
 
 #[derive(Default, Deserialize)]
@@ -110,7 +133,16 @@ pub fn read(json: &str, settings: &Settings, site: &str, now_ms: u64) -> io::Res
     }
     let renewal = given.alerts.back().and_then(|it| renewal_by_its_author(it, settings, now_ms));
     given.alerts.extend(renewal);
-    for cancel in file.cancels {
+    let owed =
+        file.owed.into_iter().chain(file.handover.into_iter().flat_map(Handover::into_cancels));
+    // A real warning is cancelled only if a real one can take its place.
+    let is_real = |it: &Cancel| it.former.as_ref().unwrap_or(&author).status == AlertStatus::Actual;
+    let owed = owed.filter(|it| issuer.status == AlertStatus::Actual || !is_real(it));
+    for cancel in file
+        .cancels
+        .into_iter()
+        .chain(owed.map(|it| Cancel { time_ms: now_ms.max(it.time_ms), ..it }))
+    {
         let heading =
             cancel.former.as_ref().unwrap_or(&author).heading(cancel.name(), cancel.time_ms);
         given.cancels.push(Document {

@@ -2,7 +2,7 @@
 //!
 //! It gives the common alerts while they lead on from its last message. When they do not, because
 //! it lacks readings or its settings have changed, it writes its own until the flood is over. Other
-//! relays cannot name those, so they may be left to expire.
+//! relays cannot derive those, and must ask for their names (`peers`).
 //!
 //! A message ends only warnings that this relay has given or has derived from its own readings. A
 //! relay that is behind can name no newer warning, and so cannot end or lower one.
@@ -74,7 +74,7 @@ impl Given {
     }
 
     /// Messages that a fast clock has dated go, or they would pass for newer than this one.
-    fn give(&mut self, alert: Alert, at: Moment) {
+    pub(super) fn give(&mut self, alert: Alert, at: Moment) {
         let now_ms = at.now_ms.max(alert.reading.time_ms);
         self.alerts.retain(|it| it.heading().sent_ms <= now_ms);
         self.alerts.push_back(alert);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use basin_reading::ReachId;
@@ -10,6 +10,7 @@ use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use super::peers::Standing;
 use super::{Given, Settings, saved};
 use crate::Reach;
 
@@ -20,6 +21,8 @@ const RETRY_EVERY: Duration = Duration::from_secs(1);
 pub struct AlertMemory {
     dir: PathBuf,
     given: Arc<Mutex<BTreeMap<ReachId, watch::Receiver<Given>>>>,
+    /// What each peer last said, by its address.
+    heard: Arc<Mutex<BTreeMap<ReachId, BTreeMap<String, Standing>>>>,
     /// One file is written at a time. So a stalled disk holds one thread, and no write overtakes another.
     turn: Arc<tokio::sync::Mutex<()>>,
 }
@@ -28,7 +31,22 @@ impl AlertMemory {
     /// `dir` must outlast the archives: nobody else may know the name of a warning that this relay
     /// has given.
     pub fn new(dir: &Path) -> Self {
-        Self { dir: dir.into(), given: Arc::default(), turn: Arc::default() }
+        Self { dir: dir.into(), given: Arc::default(), heard: Arc::default(), turn: Arc::default() }
+    }
+
+    pub fn has_warning(&self, reach: ReachId) -> bool {
+        lock(&self.given).get(&reach).is_some_and(|it| it.borrow().standing_warning().is_some())
+    }
+
+    /// Takes a peer's answer for `/alerts/{reach}/standing`.
+    pub fn hear(&self, reach: ReachId, peer: &str, answer: &[u8]) {
+        if let Ok(standing) = serde_json::from_slice(answer) {
+            lock(&self.heard).entry(reach).or_default().insert(peer.into(), standing);
+        }
+    }
+
+    pub(super) fn peers_warnings(&self, reach: ReachId) -> Vec<Standing> {
+        lock(&self.heard).get(&reach).into_iter().flat_map(BTreeMap::values).cloned().collect()
     }
 
     fn path(&self, reach: &Reach) -> PathBuf {
@@ -37,7 +55,7 @@ impl AlertMemory {
 
     /// What has been given so far. The file is read only once, since it may lack the newest alerts.
     pub(crate) fn recall(&self, reach: &Reach, settings: &Settings, site: &str) -> Given {
-        let mut given = self.given.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut given = lock(&self.given);
         match given.insert(reach.place.reach, reach.given.subscribe()) {
             Some(before) => before.borrow().clone(),
             None => saved::load(&self.path(reach), settings, site, reach.archive.present_ms()),
@@ -65,4 +83,8 @@ impl AlertMemory {
         let (path, given) = (self.path(reach), reach.given.borrow().clone());
         spawn_blocking(move || (saved::save(&path, &given), turn).0).await?
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

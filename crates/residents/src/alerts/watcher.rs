@@ -5,6 +5,7 @@ use basin_archive::Archive;
 use super::common::Common;
 use super::given::{Given, Moment};
 use super::message::{EXPIRE_MS, Settings};
+use super::peers::Standing;
 use crate::stale_after_ms;
 
 /// How long a reading waits for earlier epochs that the relay is still fetching.
@@ -14,6 +15,7 @@ pub struct Watcher {
     pub given: Given,
     /// Whether the alerts have taken account of any reading since the start.
     pub has_judged: bool,
+    pub peers_warnings: Vec<Standing>,
     settings: Settings,
     archive: Archive,
     common: Option<Common>,
@@ -30,6 +32,7 @@ impl Watcher {
         Self {
             given,
             has_judged: false,
+            peers_warnings: Vec::new(),
             settings,
             archive,
             common,
@@ -94,6 +97,7 @@ impl Watcher {
         let renewed_ms = warning.map_or(0, |it| it.heading().sent_ms).min(now_ms);
         common.renew_until(settings, if is_silent { now_ms } else { renewed_ms });
         given.update(settings, common, at);
+        given.end_peers_warnings(settings, &self.peers_warnings, at);
         self.has_judged = true;
     }
 }

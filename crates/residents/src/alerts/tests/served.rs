@@ -196,3 +196,33 @@ async fn an_alert_that_cannot_be_saved_outlasts_a_reload_and_is_saved_later() {
     }
     assert!(fs::read_to_string(dir.join("alerts-r07.json")).unwrap().contains(MAJOR));
 }
+
+#[test]
+fn a_cancel_that_format_5_owed_for_a_former_sender_is_given_at_the_upgrade() {
+    let (mut relay, mut consumer) = (Relay::steady(20), Consumer::default());
+    let log = [relay.warning_of_format_5()];
+    let warning = json!({"epoch": FIRST + 12, "time_ms": time_ms(12), "stage": log[0]["stage"]});
+    let handover =
+        json!({"formers": [{"sender": "former", "status": "Actual"}], "warning": warning});
+    let book = json!({"shown": {"log": log}, "cancels": [], "handover": handover});
+    fs::write(relay.file(), book.to_string()).unwrap();
+    relay.reload(20);
+    assert_eq!(consumer.poll(&mut relay, 20), [MAJOR]);
+    assert!(consumer.ended_by.keys().any(|it| it.starts_with("former,basin-r07-29000012,")));
+}
+
+#[test]
+fn a_peers_own_warning_is_ended_once_unless_it_is_newer_or_by_other_settings() {
+    let other_words = EXAMPLE.replace("Go to", "Run to");
+    for (config, minute, messages) in [(EXAMPLE, 19, 3), (EXAMPLE, 25, 2), (&other_words, 19, 2)] {
+        let (mut peer, mut relay, mut consumer) =
+            (Relay::new(), Relay::steady(20), Consumer::default());
+        peer.restart(config, 0);
+        peer.learn(minute..minute + 1, MAJOR_MM);
+        assert_eq!(consumer.poll(&mut peer, minute), [MAJOR]);
+        relay.watcher.peers_warnings.extend(peer.watcher.given.standing_warning());
+        relay.learn(20..21, CALM_MM);
+        assert_eq!(consumer.poll(&mut relay, 26).len(), 3 - messages);
+        assert_eq!(relay.watcher.given.alerts.len(), messages);
+    }
+}

@@ -196,3 +196,16 @@ fn a_stage_that_is_lowered_to_just_above_the_river_raises_no_alert_by_an_earlier
     relay.learn(13..15, 2850);
     assert_eq!(consumer.poll(&mut relay, 14), ["Mill Bridge: Flood watch"]);
 }
+
+#[test]
+#[should_panic(expected = "the warning is lowered")]
+fn known_issue_a_relay_whose_stage_is_a_little_higher_lowers_no_warning_of_the_others() {
+    let (mut changed, mut unchanged, mut consumer) =
+        (Relay::steady(20), Relay::steady(20), Consumer::default());
+    consumer.poll(&mut changed, 19);
+    changed.restart(&EXAMPLE.replace("= 6000", "= 6400"), 20);
+    consumer.poll(&mut changed, 20);
+    [&changed, &unchanged].iter().for_each(|it| it.learn(20..22, 6200));
+    consumer.poll(&mut changed, 21);
+    assert!(consumer.poll(&mut unchanged, 21).contains(&MAJOR), "the warning is lowered");
+}
