@@ -59,10 +59,17 @@ pub fn make(key_path: &Path, desk: &Path, output: &Path) -> Result<()> {
 
 impl Saved {
     /// Nothing is written unless all of it is sound.
-    pub fn check_and_restore(&self, backup: &Path, to: Option<&Path>) -> Result<()> {
+    pub fn check_and_restore(
+        &self,
+        backup: &Path,
+        desk: Option<&Path>,
+        to: Option<&Path>,
+    ) -> Result<()> {
         let registers =
             self.reaches.iter().map(|(chain, _)| chain.check()).collect::<Result<Vec<_>>>()?;
         let public = open_copy(&self.key, &passphrase_of(backup)?)?;
+        desk.into_iter()
+            .try_for_each(|it| Register::check_is_not_replaced(&Register::open_any(it)?, public))?;
         let mut verdict = "The backup is sound, and the passphrase opens its key.".into();
         if let Some(dir) = to {
             self.restore(dir, &registers)

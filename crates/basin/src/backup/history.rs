@@ -23,7 +23,8 @@ use serde::{Deserialize, Serialize};
 use super::coverage::Coverage;
 use super::file::{Reader, Record, Writer};
 use crate::show;
-use crate::system::{note, now_ms, run_program, say};
+use crate::system::{block_on, note, now_ms, run_program, say};
+use crate::upkeep::Programs;
 
 /// So many of the newest epochs may still lack an outcome.
 const OPEN_EPOCHS: u64 = 8;
@@ -151,6 +152,7 @@ fn reaches_with_keys_in(dir: &Path) -> Result<Vec<ReachId>> {
 
 /// It only adds to the archives, so it loses nothing that is newer, and may be run again.
 pub fn restore(reader: Reader, first: Reach, config: &Path) -> Result<()> {
+    block_on(Programs::of(config).check_is_this_one())?;
     let config = WitnessConfig::load(config)?;
     let (home, served, mut restored) =
         (config.home(), Charters::sound(&config.charters)?, Vec::new());

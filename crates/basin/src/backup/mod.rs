@@ -72,7 +72,7 @@ fn read(path: &Path, keys: Option<&Path>, to: Option<&Path>) -> Result<()> {
     match (reader.next()?, to) {
         (Some(Record::Authority(saved)), _) => {
             ensure!(reader.next()?.is_none(), "{} has more than the authority", path.display());
-            saved.check_and_restore(path, to)
+            saved.check_and_restore(path, keys, to)
         }
         (Some(Record::Reach(first)), None) => history::check(reader, first, keys),
         (Some(Record::Reach(first)), Some(config)) => history::restore(reader, first, config),

@@ -15,7 +15,7 @@ use basin_cluster::Role;
 use basin_node::Upkeep;
 use basin_relay::client::Client;
 
-use self::programs::Programs;
+pub use self::programs::Programs;
 use crate::system::block_on;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);

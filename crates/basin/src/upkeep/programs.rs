@@ -60,6 +60,17 @@ impl Programs {
         Ok(())
     }
 
+    /// Refuses if the node runs another installed program, whose data this one must not convert.
+    pub async fn check_is_this_one(&self) -> Result<()> {
+        let Some(version) = self.saved_version().filter(|it| *it != OWN) else { return Ok(()) };
+        ensure!(
+            self.check_version(version).await.is_err(),
+            "this node runs {}, which might not read what this program writes. Give that one the command",
+            self.path(version).display()
+        );
+        Ok(())
+    }
+
     /// Whether the next program runs here, under this user and in this sandbox, and accepts the
     /// node's configuration, identity and data.
     pub async fn check_next(&self) -> Result<()> {

@@ -216,6 +216,12 @@ fn o11_one_list_sets_a_table_a_version_a_setting_and_the_key_in_every_reach() {
     rig.write("today.csv", "action,name,value\ncalibrate,r02-s03,none\n");
     rig.ok(PLAN);
     rig.refuses(&format!("{SIGN} --yes"), &["is not r02's authority"]);
+
+    rig.write("passphrase", "sesame");
+    let backup = |it| rig.basin(it).env("BASIN_PASSPHRASE_FILE", "passphrase").output().unwrap();
+    succeeded(backup("backup authority vault/authority.key --dir b/charters -o old"));
+    let refusal = String::from_utf8(backup("backup check old --keys desk").stderr).unwrap();
+    assert!(refusal.contains("has been replaced"), "{refusal}");
 }
 
 #[test]

@@ -234,6 +234,13 @@ fn restore_a_witness(sites @ Sites { rig, .. }: &Sites) {
     rig.ok("backup witness w1/config.toml -o w1.backup");
     rig.ok("backup check w1.backup --keys desk");
     rig.refuses("backup restore w1.backup w1/config.toml", &["w1 must be stopped"]);
+    rig.write("stand-in", "#!/bin/sh\necho versions 9 to 9 of the wire format\n");
+    succeeded(rig.shell(
+        "install -D stand-in programs/wire-9/basin; cp w1/config.toml w1/old; echo 9 >w1/old.wire",
+    ));
+    let mut restore = rig.basin("backup restore w1.backup w1/old");
+    let refusal = restore.env("BASIN_PROGRAMS", "programs").output().unwrap().stderr;
+    assert!(String::from_utf8(refusal).unwrap().contains("this node runs programs/wire-9/basin"));
     let backup = fs::read(rig.path("w1.backup")).unwrap();
     let parts = succeeded(rig.shell("ls w1/data/r02/state/secret-part-*"));
     for part in parts.lines().map(|it| fs::read(rig.path(it)).unwrap()) {

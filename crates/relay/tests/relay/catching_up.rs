@@ -297,6 +297,17 @@ async fn r4_a_leaver_is_not_spent_while_it_lacks_a_page_or_holds_a_reading_that_
 }
 
 #[tokio::test]
+async fn r4_a_leaver_needs_no_page_of_epochs_that_it_holds_nothing_of() {
+    let group = Group::unhurried();
+    let first = group.now() - 200;
+    let (node, history) = (Node::keyed(1, &group, first), group.history(first..first + 150, &[]));
+    node.archive.record_page(&history.pages[1]).unwrap();
+    assert_eq!(node.archive.is_all_decided_by_pages(first + 100), Some(true));
+    node.record(&[group.reading(first + 3)]);
+    assert_eq!(node.archive.is_all_decided_by_pages(first + 100), None);
+}
+
+#[tokio::test]
 async fn no_flipped_bit_in_a_relays_proof_makes_it_deny_a_reading() {
     let mut rig = Rig::new(Group::unhurried(), 2);
     rig.start(0..1);
