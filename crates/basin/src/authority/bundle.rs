@@ -46,6 +46,15 @@ impl Chain {
         })
     }
 
+    /// With the charter's own file, which has the signature that founders need.
+    pub fn with_charter(self, file: &CharterFile) -> Result<Self> {
+        Ok(Self { charter: toml::to_string(file)?, ..self })
+    }
+
+    pub fn charter(&self) -> Result<CharterFile> {
+        Ok(toml::from_str(&self.charter)?)
+    }
+
     pub fn check(&self) -> Result<Register> {
         let mut rosters = Rosters::new(CharterFile::parse(&self.charter)?, 0);
         for amendment in &self.amendments {

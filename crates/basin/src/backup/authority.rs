@@ -41,7 +41,7 @@ pub fn make(key_path: &Path, desk: &Path, output: &Path) -> Result<()> {
     let numbers = Numbers::of(key_path, output);
     let reaches = registers.iter().map(|it| {
         Ok((
-            Chain::of(it)?,
+            Chain::of(it)?.with_charter(&it.charter_file()?)?,
             numbers
                 .last(it)
                 .context("order `cancel`, which saves a safe number, before the backup")?,
@@ -89,9 +89,9 @@ impl Saved {
         ensure!(fs::read_dir(dir)?.next().is_none(), "it is not empty, and may hold newer files");
         let key_path = dir.join("authority.key");
         files::create(&key_path, self.key.as_bytes(), PRIVATE_MODE)?;
-        for (register, (_, number)) in registers.iter().zip(&self.reaches) {
+        for (register, (chain, number)) in registers.iter().zip(&self.reaches) {
             let charter = dir.join(format!("{}.toml", register.reach()));
-            CharterFile::save(register.rosters().charter(), &charter)?;
+            chain.charter()?.write(&charter)?;
             CharterFile::save_rosters(&charter, register.rosters())?;
             Numbers::of(&key_path, &key_path).save(register, *number)?;
         }

@@ -143,7 +143,7 @@ async fn a_file_without_holes_is_not_taken_for_whole() {
 
 #[tokio::test]
 async fn an_old_voucher_that_is_damaged_or_lost_comes_back_from_a_peer() {
-    let mut rig = Rig::new(Group::unhurried(), 40);
+    let mut rig = by_the_minute(1);
     let epoch = rig.first_epoch;
     swap_at(&mut rig, epoch + 1);
     let _peer = peer_with(&mut rig, &[epoch]);
@@ -198,6 +198,8 @@ async fn reports_are_on_the_disk_before_a_client_has_them() {
     relay.until_keyed().await;
     relay.archive.publish_voucher(rig.group.vouch_for(rig.rosters.charter()));
     relay.archive.record(&[rig.group.reading_of(epoch, 1450)]).unwrap();
+    // These come late, after the reading has had the others saved.
+    tokio::time::sleep(std::time::Duration::from_millis(200)).await;
     relay.archive.publish_reports(epoch, &doubtful(&rig, epoch));
     assert_eq!(served(&relay, epoch).await.unwrap().reports.len(), 27);
     rig.config.data_dir.push("r07/reports");
