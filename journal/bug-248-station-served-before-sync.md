@@ -10,4 +10,4 @@
 
 **Tests.** `d3_a_power_cut_leaves_every_reading_that_was_served`. `interop/test_power_cuts.py` no longer excuses a station's newest reading.
 
-**Cost.** Two syncs an epoch instead of one, which about doubles the wear on a card. Relays and dams get readings from witnesses, and wait no longer.
+**Cost.** Two syncs an epoch instead of one. A card gets 103,000 write requests a day instead of 64,000, and 374 MB instead of 265. Relays and dams get readings from witnesses, and wait no longer.
