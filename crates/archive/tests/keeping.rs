@@ -121,3 +121,11 @@ fn a_file_past_the_limit_names_the_page_that_it_waits_for() {
     archive.record_page(&page_of(awaited.unwrap())).unwrap();
     assert_eq!(archive.prune(LAST).unwrap(), 1);
 }
+
+/// A witness's removal goes by the others' gaps, and not by a fresh read.
+#[test]
+#[should_panic(expected = "it claims the epoch unread")]
+fn known_issue_damage_that_keeps_a_files_length_and_date_is_a_gap_at_once() {
+    let dir = harmed(rot, SystemTime::UNIX_EPOCH);
+    assert_eq!(open(dir.path()).newest_gap(0..=LAST), Some(OLD), "it claims the epoch unread");
+}
