@@ -3,13 +3,15 @@
 `docs/guarantees.md` used to say that no rule removes any of its limits. That was false: bugs 290 to 303 mend many. These are the rest.
 A test of each demands the right behaviour and is expected to fail, unless its entry says that it has none. Most arguments show two runs that honest nodes cannot tell apart, of which one is owed a reading.
 
-## No rule can mend these
+## These are forced, or mending them breaks another promise
+
+[A second reading](limits-checked.md) found that several hold only in part. The steep flood, the snapshots' false `missed` and not asking the relays are choices. The order is forced only while two stations are silent.
 
 **As many lies as honest reports** ([bug 59](bug-59-as-many-lies-as-truths.md)). Waiting helps only with stations that come before the time to sign is gone ([bug 296](bug-296-two-slow-radios.md)).
 
 **`ordeal-mixed` is that case.** With seed 9107, four readings were out of range, all within the tolerance. All four fell in the fifth swap's partition, which lasts 29 s, splits the honest stations in halves, and leaves the liars in touch with both.
 The side with a quorum of witnesses holds 14 lies and 8 honest reports. The same 22 reports could be 16 honest ones and 6 lies, beside 8 silent liars, and then a reading is owed.
-Nor can the rule take the smaller camp, which may be 8 liars beside 8 dead stations. So that one demand of the scenario is expected to fail, and every other must still pass.
+Nor can the rule take the smaller camp, which may be 8 liars beside 8 dead stations. So that one demand of the scenario is expected to fail, and every other must still pass. The scenario prints that failure, but does not demand it, since it depends on the liars' draw.
 
 **Silent liars in a steep flood.** Sixteen reports may all be honest, or only the lowest two, or only the highest two. If those pairs are over twice the tolerance apart, no level is near both.
 Between once and twice a level in the middle would do, but it would not be the median, and so could be wrong where honest reports outnumber the lies. That miss is a choice.
@@ -20,9 +22,7 @@ A witness that restarts forgets its prevotes, though not its proposals. To save 
 **Two readings, beside two lying witnesses.** A, B and C must sign while D is dead, and A, B and D while C is. If A and B lie and the honest are cut apart, both happen at once.
 
 **Stations that slept through the swaps, and hear only the thief.** They hear three witnesses that they know, as after a blackout with one dead, when they must sign. They can also take a false `missed`.
-Asking their relays first would force the thief to cut those off too. Whoever can cut a station off from the honest witnesses can do that, so it was not built.
-
-**A dam that starts and hears only the thief** gets the bytes of a dam that started an hour ago. Only its own clock differs, and that may be wrong.
+Asking their relays first would force the thief to cut those off too. That would help where the honest witnesses are away by accident, and was not built.
 
 **Snapshots.** Two witnesses restart while a third is silent. They may have lost nothing, or have been put back from before a record or a permit that only the third holds.
 A false `missed` also needs every signer that answers to lie or to be a snapshot. Each node that is heard is then in the very state of one that has come back from a blackout, after which outcomes are owed within 30 s, beside one silent witness and 14 silent stations.
@@ -34,6 +34,8 @@ To say `missed` only on every witness's word would mend the snapshots and two li
 
 **Three lying witnesses leave reports out.** Agreement among the stations mends it, and was measured at 84 late epochs in 8,000, against 2.
 A smaller rule would have the honest witness show the stations what was left out. It lets one lying witness hold a true permit for 10 s beside one slow station, and the wrong level still reaches the history. It was not built.
+
+**A dam that starts and hears only a thief of former witnesses' keys** takes an old level for good. The group key could sign the dam's nonce once at each start. That is a new kind of signing, which anybody could ask for, and was not built.
 
 **A stolen key of the authority, and two former witnesses' keys,** make a recovery for a node that has missed the change of key. The node could demand countersigners from its own newest roster.
 But a true recovery from a fork may lack those, and the node would then stay on the dead branch for good. It was not built.

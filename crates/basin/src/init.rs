@@ -7,6 +7,7 @@ use std::str::FromStr;
 
 use anyhow::Result;
 use basin_cluster::{Blueprint, Timing, Traces, read_hosts};
+use basin_reading::Quorum;
 
 use crate::system::{note, now_ms, say};
 use crate::traces::RiverArgs;
@@ -81,12 +82,20 @@ impl fmt::Display for Tolerance {
     }
 }
 
-pub fn warn_of_a_short_period(period_ms: u64, timing: Timing) {
-    if period_ms < timing.safe_period_ms() {
+/// Warns of sizes and timings at which liars can delay or block an epoch.
+pub fn warn_of_weak_settings(period_ms: u64, stations: usize, timing: Timing) {
+    let safe_ms = timing.safe_period_ms(Quorum::of(stations));
+    if period_ms < safe_ms {
         note(format_args!(
-            "warning: liars can make an epoch late unless --period-ms is at least {}, or \
-             --delta-ms is smaller",
-            timing.safe_period_ms()
+            "warning: liars can make an epoch late unless --period-ms is at least {safe_ms}, or \
+             --delta-ms is smaller"
+        ));
+    }
+    if !stations.is_multiple_of(2) {
+        note(format_args!(
+            "warning: with an odd number of stations, one gauge that is over the tolerance from the \
+             rest stops a reach while {} others are out. One more station prevents that",
+            stations / 2
         ));
     }
 }
@@ -109,7 +118,7 @@ pub fn run(args: Args) -> Result<()> {
         uplink_kbit_s: args.uplink_kbit_s,
     };
     let (layout, plan) = basin_cluster::init(&args.dir, &blueprint)?;
-    warn_of_a_short_period(blueprint.period_ms, blueprint.timing());
+    warn_of_weak_settings(blueprint.period_ms, blueprint.stations.into(), blueprint.timing());
     let (processes, dir) = (plan.sites.len(), args.dir.display());
     if plan.has_hosts() {
         return say(format_args!(

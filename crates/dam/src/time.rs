@@ -7,7 +7,7 @@
 //! cannot lower that, and two honest answers keep it tight.
 //!
 //! Two liars can lower it. So the dam also keeps a *floor*: the tick of a reading that it has accepted,
-//! plus the time that its own clock has counted since. Only all the witnesses together can lower that.
+//! plus the time that its own clock has counted since. Only a quorum of witnesses can lower that.
 
 use std::collections::BTreeMap;
 
@@ -131,11 +131,13 @@ impl Bounds {
         self.floor = self.floor.into_iter().chain([new]).max_by_key(|it| it.at(up_ms));
     }
 
-    /// If every witness puts the time below the floor, the reach's clocks have been set back.
+    /// If a quorum of witnesses put the time below the floor, the reach's clocks have been set back.
     fn lower_the_floor(&mut self) {
         let up_ms = self.last_look.up_ms;
-        let bounds = self.witnesses.values().map(|it| it.map(|it| it.tightest.at(up_ms)));
-        if let Some(time_ms) = bounds.map(|it| it.unwrap_or(u64::MAX)).max()
+        let mut bounds =
+            Vec::from_iter(self.witnesses.values().flatten().map(|it| it.tightest.at(up_ms)));
+        bounds.sort_unstable();
+        if let Some(&time_ms) = bounds.get(self.quorum().settling().saturating_sub(1))
             && let Some(floor) = self.floor.as_mut().filter(|it| time_ms < it.at(up_ms))
         {
             *floor = Floor { time_ms, up_ms };

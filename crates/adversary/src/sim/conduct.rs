@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use basin_protocol::agreement::{Echo, Proposal};
 use basin_protocol::consensus::{Ballot, FIRST_ROUND, Value};
 use basin_protocol::machine::Ledger;
-use basin_protocol::statement::{Digest, load};
+use basin_protocol::roster::Amendment;
+use basin_protocol::statement::{Digest, decode, load};
 use basin_protocol::verdict::Verdict;
 use basin_reading::{Epoch, NodeKey};
 
@@ -54,6 +55,9 @@ impl World {
     /// It counts if it follows the echo, and one of that roster's witnesses shows it under that roster.
     pub(super) fn note_warning(&mut self, station: NodeId, from: NodeKey, rival: Proposal) {
         let Some(roster) = self.rosters.get(rival.generation) else { return };
+        if self.has_another_roster(station, rival.generation) {
+            return;
+        }
         let of_the_epoch = (station, rival.epoch, i32::MIN)..=(station, rival.epoch, i32::MAX);
         for ((.., level_mm), wait) in self.wiretap.conduct.waits.range_mut(of_the_epoch) {
             wait.is_warned |= *level_mm != rival.level_mm
@@ -61,6 +65,15 @@ impl World {
                 && roster.witness_seat(&from).is_some()
                 && matches!(rival.check(&self.rosters), Ok(Some(_)));
         }
+    }
+
+    /// Whether the rosters have forked, and the node's roster of this number is not the world's.
+    fn has_another_roster(&self, id: NodeId, generation: u64) -> bool {
+        let own = self.node(id).amendments.iter().filter_map(|it| decode::<Amendment>(it).ok());
+        let worlds = self.rosters.since(1).iter().filter_map(|it| it.amendment.as_ref());
+        own.zip(worlds)
+            .take(generation as usize)
+            .any(|(a, b)| (a.from_epoch, &a.change) != (b.from_epoch, &b.change))
     }
 
     /// A6: the station gives a share for this level.

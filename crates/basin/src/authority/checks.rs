@@ -112,7 +112,9 @@ fn warn_of_delta(before: &Roster, after: &Roster) -> Option<String> {
     const WIRED_DELTA_MS: u64 = 50;
     let (reach, delta_ms) = (after.reach, after.settings.delta_ms);
     let timing = Timing { witnesses: after.witness_quorum(), delta_ms };
-    if delta_ms > before.settings.delta_ms && timing.safe_period_ms() > after.schedule.period_ms {
+    if delta_ms > before.settings.delta_ms
+        && timing.safe_period_ms(after.quorum()) > after.schedule.period_ms
+    {
         return Some(format!("with so long a delta_ms, liars can make an epoch late in {reach}"));
     }
     (delta_ms < before.settings.delta_ms.min(WIRED_DELTA_MS)).then(|| {

@@ -13,7 +13,7 @@ use crate::authority::checks::{check_addresses, warn_of_tolerance};
 use crate::authority::key::load_authority;
 use crate::authority::order::is_confirmed;
 use crate::authority::register::Register;
-use crate::init::{Tolerance, warn_of_a_short_period};
+use crate::init::{Tolerance, warn_of_weak_settings};
 use crate::show;
 use crate::system::{note, say};
 
@@ -81,7 +81,11 @@ pub fn run(args: Args) -> Result<()> {
     let charter = file.roster()?;
     check_addresses(None, &charter)?;
     say(describe(&charter)).ok().context("the charter cannot be shown, so nothing is signed")?;
-    warn_of_a_short_period(period_ms, Timing { witnesses: charter.witness_quorum(), delta_ms });
+    warn_of_weak_settings(
+        period_ms,
+        charter.stations.len(),
+        Timing { witnesses: charter.witness_quorum(), delta_ms },
+    );
     warn_of_tolerance(None, &charter).iter().for_each(|it| note(format_args!("warning: {it}")));
     ensure!(args.yes || is_confirmed()?, "nothing is signed");
     file.signed_by(&authority).write(&path)?;

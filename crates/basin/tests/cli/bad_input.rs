@@ -72,6 +72,19 @@ fn init_warns_of_a_tight_period_but_allows_it() {
 }
 
 #[test]
+fn init_warns_of_sizes_at_which_liars_can_delay_or_block_an_epoch() {
+    for (options, clue) in [
+        ("--stations 64", "at least 6000"),
+        ("--delta-ms 330", "at least 7590"),
+        ("--stations 29", "odd number"),
+    ] {
+        let rig = Rig::empty();
+        let output = rig.basin(&format!("init a --reaches 1 {options}")).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains(clue), "{output:?}");
+    }
+}
+
+#[test]
 fn init_refuses_a_reach_without_witnesses_and_writes_nothing() {
     let rig = Rig::empty();
     rig.refuses("init a --reaches 1 --witnesses 0", &["needs witnesses", "partition"]);

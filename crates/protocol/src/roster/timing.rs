@@ -1,6 +1,6 @@
 //! How long an epoch's work can take, which bounds Δ for a given period.
 
-use basin_reading::WitnessQuorum;
+use basin_reading::{Quorum, WitnessQuorum};
 
 /// How long the slowest epoch takes.
 #[derive(Clone, Copy)]
@@ -21,8 +21,12 @@ impl Timing {
     }
 
     /// The period below which liars can make an epoch late, though a healthy one may be on time.
-    pub fn safe_period_ms(self) -> u64 {
-        const DELTAS_TO_PERMIT_AND_SIGN: u64 = 4;
-        self.agreement_ms().saturating_add(self.delta_ms.saturating_mul(DELTAS_TO_PERMIT_AND_SIGN))
+    pub fn safe_period_ms(self, stations: Quorum) -> u64 {
+        /// Each liar can spoil an attempt to sign, which takes Δ. Two of those overlap the agreement's waits.
+        const OVERLAPPING_ATTEMPTS: usize = 2;
+        const DELTAS_TO_PERMIT_AND_SIGN: usize = 4;
+        let attempts = stations.max_faulty().saturating_sub(OVERLAPPING_ATTEMPTS);
+        let deltas = attempts.max(DELTAS_TO_PERMIT_AND_SIGN) as u64;
+        self.agreement_ms().saturating_add(self.delta_ms.saturating_mul(deltas))
     }
 }

@@ -145,3 +145,13 @@ fn c5_a_witness_that_may_not_vote_signs_no_view_and_no_bid() {
     }
     assert_eq!(rig.run_to(PERIOD_MS).sent, []);
 }
+
+/// Δ is 3% of the period, as by default. Among seven witnesses the slowest epoch ends 21½Δ after the last call.
+#[test]
+#[should_panic(expected = "it is late")]
+fn known_issue_the_slowest_epoch_among_seven_witnesses_ends_by_its_deadline() {
+    let mut rosters = rosters(30, 7);
+    crate::fixture::amend(&mut rosters, 1, crate::roster::Change::DeltaMs(120));
+    let instance = Instance::new(EPOCH, &rosters);
+    assert!(instance.last_call_ms() + instance.hops_ms(43) < instance.deadline_ms(), "it is late");
+}
