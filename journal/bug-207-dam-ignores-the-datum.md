@@ -6,8 +6,8 @@
 
 **Cause.** Nothing that a dam read named the datum.
 
-**Fix.** The voucher names the datum and the scale. A dam keeps to one datum, and holds back a reading that may be on another until it knows. See `scales.md`.
+**Fix.** The voucher comes with its roster's text, which names the datum and the scale. A dam keeps to one datum, and holds back a reading that may be on another until it knows. See `scales.md`.
 
 **Tests.** `a_level_on_a_new_datum_is_never_good_though_it_comes_before_its_voucher`, and the three after it.
 
-**Cost.** Without reports, a first reading or a step of over 100 mm waits for the witnesses' answer. Dams of the earlier release refuse vouchers that name a datum, so they must be upgraded first.
+**Cost.** Without reports, a first reading or a step of over 100 mm waits for the witnesses' answer.

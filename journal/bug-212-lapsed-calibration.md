@@ -6,7 +6,7 @@
 
 **Cause.** The fix of bug 201 waits for the next record, and nobody proposed one.
 
-**Fix.** A leader proposes an empty record. A witness's own clock would not do, since the calibration may have been settled elsewhere.
+**Fix.** A leader then proposes an empty record. A witness's own clock would not do, since the calibration may have been settled elsewhere.
 
 **Tests.** `o11_a_calibration_that_lapses_holds_up_no_later_epoch`.
 

@@ -87,6 +87,7 @@ def judge_reports(judge: Judge, answer: dict, reach: str, epoch: int) -> None:
         station, shown = it["station"], judge.describe(answer, f"with {it}")
         text = f"basin report v1\ncharter {voucher['charter']}\nepoch {epoch}\n"
         text += f"level_mm {it['level_mm']}\n"
+        text += f"scale {it['scale']}\n" if "scale" in it else ""
         key = base64.b64encode(keys.get(station, b""))
         is_signed = verifies(key, text.encode(), it["signature"])
         is_signed = is_signed and world.is_member(station, reach, epoch)

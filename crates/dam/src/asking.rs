@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use basin_archive::wire::PresentJson;
-use basin_reading::{Nonce, SignedPresent, SignedVoucher};
+use basin_reading::{Nonce, SignedPresent};
 use basin_relay::client::Client;
 use rand_core::{OsRng, RngCore};
 use tokio::sync::watch;
@@ -14,6 +14,7 @@ use crate::clock::Clocks;
 use crate::datum::Generations;
 use crate::source::{News, Source};
 use crate::time::Answers;
+use crate::voucher::Vouched;
 
 const ASK_EVERY: Duration = Duration::from_secs(60);
 /// The least time between two questions, whatever a source does to prompt them.
@@ -52,7 +53,7 @@ impl Source {
         self.report(News::Witnesses { voucher, answers }).await.and(asked)
     }
 
-    pub async fn fetch_voucher(&self) -> Result<Box<SignedVoucher>> {
+    pub async fn fetch_voucher(&self) -> Result<Box<Vouched>> {
         let json = self.client.get_json(&self.address, &self.path("voucher")).await?;
         self.pin.check(json).map(Box::new)
     }

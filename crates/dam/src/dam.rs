@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use basin_reading::{Reading, SignedReading, SignedVoucher};
+use basin_reading::{Reading, SignedReading};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -15,7 +15,7 @@ use crate::guard::{Guard, Verdict};
 use crate::registers::Panel;
 use crate::source::{News, Offer};
 use crate::status::Quality;
-use crate::voucher::{Pin, VoucherFile};
+use crate::voucher::{Pin, Vouched, VoucherFile};
 
 const HEARTBEAT: Duration = Duration::from_secs(1);
 /// How soon after a jump of the wall clock the dam asks the time.
@@ -36,18 +36,16 @@ pub struct Reach {
 }
 
 impl Reach {
-    fn take_voucher(
-        &mut self,
-        signed: &SignedVoucher,
-        source: &str,
-        writer: &mut Writer,
-    ) -> Result<()> {
-        if self.guard.vouch(&signed.voucher)? {
+    fn take_voucher(&mut self, signed: &Vouched, source: &str, writer: &mut Writer) -> Result<()> {
+        if self.guard.vouch_on(&signed.voucher, signed.scale.as_ref())? {
             let generation = signed.voucher.generation;
             tracing::info!(reach = %self.pin.reach, generation, source, "learned the witnesses");
             if self.guard.status().is_on_another_datum {
-                let datum =
-                    signed.voucher.datum.as_ref().map_or("none".into(), ToString::to_string);
+                let datum = signed
+                    .scale
+                    .as_ref()
+                    .and_then(|it| it.1.as_ref())
+                    .map_or("none".into(), ToString::to_string);
                 tracing::error!(reach = %self.pin.reach, datum, "{OTHER_DATUM}");
             } else {
                 // The saved voucher also tells the next start which datum to keep to.
@@ -106,7 +104,8 @@ impl Dam {
             }
             let voucher_file = VoucherFile(config.dir.join(format!("{}.voucher.json", pin.reach)));
             if let Some(saved) = voucher_file.load(&pin) {
-                guard.vouch(&saved.voucher)?;
+                guard.vouch_on(&saved.voucher, saved.scale.as_ref())?;
+                guard.keep_the_datum();
             }
             let doubts = watch::Sender::new(());
             reaches.push(Reach {

@@ -1,12 +1,12 @@
 //! Keeps a dam to one datum, since a controller's set points mean nothing on another.
 //!
-//! The voucher names the datum, but a calibration's first reading comes before its voucher. So a reading
+//! The voucher's roster names the datum, but a calibration's first reading comes before its voucher. So a reading
 //! that does not [fit](Reading::fits_the_scale_of) what the dam knows waits until witnesses, asked after it
 //! came, say that there is no newer roster. A source's word for a newer scale can only make the dam ask.
 
 use std::collections::BTreeMap;
 
-use basin_reading::{Datum, Epoch, NodeKey, Reading, Voucher, WitnessQuorum};
+use basin_reading::{Datum, Epoch, NodeKey, Reading, Scale, Voucher, WitnessQuorum};
 
 use crate::status::Arrival;
 
@@ -19,8 +19,9 @@ pub struct Generations {
 /// Its times are how long the machine had been up.
 #[derive(Default)]
 pub struct KeptDatum {
-    /// `Some(None)` for a reach that had no datum when the dam first saw it.
+    /// `Some(None)` for a reach that had no datum when the dam took its first level.
     kept: Option<Option<Datum>>,
+    vouched: Option<(Scale, Option<Datum>)>,
     /// The first epoch that is known to be on that datum. `None` while the voucher names another.
     from_epoch: Option<Epoch>,
     /// When an honest witness, and when a quorum, last knew no roster beyond the voucher's.
@@ -35,13 +36,22 @@ impl KeptDatum {
         Self { kept: configured.map(Some), ..Self::default() }
     }
 
-    /// Takes a voucher that replaces the last. Returns whether it is on the datum that is kept.
-    pub fn vouch(&mut self, voucher: &Voucher) -> bool {
-        // Vouchers of data format 8 left the datum out. One that only adds it has moved no level.
-        self.kept.take_if(|it| it.is_none() && voucher.scale.is_original());
-        let kept = self.kept.get_or_insert_with(|| voucher.datum.clone());
-        let is_kept = Datum::are_same(kept.as_ref(), voucher.datum.as_ref());
-        self.from_epoch = is_kept.then(|| self.from_epoch.unwrap_or(voucher.scale.from_epoch));
+    pub fn scale(&self) -> Option<Scale> {
+        self.vouched.as_ref().map(|(scale, _)| *scale)
+    }
+
+    pub fn keep(&mut self) {
+        self.kept = self.kept.take().or_else(|| Some(self.vouched.clone()?.1));
+    }
+
+    /// Takes the scale of a voucher that replaces the last. Returns whether it is on the datum that is kept.
+    pub fn vouch(&mut self, vouched: Option<&(Scale, Option<Datum>)>) -> bool {
+        let datum = vouched.and_then(|(_, datum)| datum.as_ref());
+        let is_kept = self.kept.as_ref().is_none_or(|kept| Datum::are_same(kept.as_ref(), datum));
+        let since = self.from_epoch.filter(|_| self.kept.is_some());
+        self.vouched = vouched.cloned();
+        self.from_epoch =
+            is_kept.then(|| since.unwrap_or(self.scale().unwrap_or_default().from_epoch));
         self.disputed_ms = None;
         is_kept
     }

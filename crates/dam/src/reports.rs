@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use basin_archive::wire::ReportEventJson;
-use basin_reading::{Epoch, NodeKey, Quorum, Reading, Voucher, bound_mm};
+use basin_reading::{Epoch, NodeKey, Quorum, Reading, Scale, Voucher, bound_mm};
 
 use crate::status::Bound;
 
@@ -19,7 +19,7 @@ const MAX_WAITING: usize = 512;
 #[derive(Default)]
 pub struct Reports {
     /// The newest, and before it the one that it replaced, which a reading that is held may still need.
-    vouchers: Vec<Voucher>,
+    vouchers: Vec<(Voucher, Scale)>,
     levels_mm: BTreeMap<Epoch, BTreeMap<NodeKey, i32>>,
     /// Those that came before the time was known, or that no voucher so far bears out.
     waiting: VecDeque<ReportEventJson>,
@@ -27,12 +27,12 @@ pub struct Reports {
 
 impl Reports {
     /// Takes a genuine voucher that replaces the last.
-    pub fn vouch(&mut self, voucher: &Voucher) {
-        self.vouchers = self.vouchers.pop().into_iter().chain([voucher.clone()]).collect();
+    pub fn vouch(&mut self, voucher: &Voucher, scale: Scale) {
+        self.vouchers = self.vouchers.pop().into_iter().chain([(voucher.clone(), scale)]).collect();
     }
 
-    fn voucher_at(&self, epoch: Epoch) -> Option<&Voucher> {
-        self.vouchers.iter().rfind(|it| it.from_epoch <= epoch)
+    fn voucher_at(&self, epoch: Epoch) -> Option<&(Voucher, Scale)> {
+        self.vouchers.iter().rfind(|(it, _)| it.from_epoch <= epoch)
     }
 
     /// Returns whether it could judge the report. If not, the roster may have changed.
@@ -57,12 +57,12 @@ impl Reports {
         ReportEventJson { epoch, report }: &ReportEventJson,
         now_ms: u64,
     ) -> Option<()> {
-        let now = self.vouchers.last()?.schedule.epoch_at(now_ms);
+        let now = self.vouchers.last()?.0.schedule.epoch_at(now_ms);
         let is_near = |epoch: &Epoch| epoch.abs_diff(now) <= NEAR_EPOCHS;
         if !is_near(epoch) {
             return Some(());
         }
-        let voucher = self.voucher_at(*epoch)?;
+        let (voucher, _) = self.voucher_at(*epoch).filter(|(_, scale)| *scale == report.scale)?;
         let station = voucher.station_key(&report.station)?;
         if !self.levels_mm.get(epoch).is_some_and(|it| it.contains_key(&station)) {
             report.check(voucher, *epoch).ok()?;
@@ -74,7 +74,7 @@ impl Reports {
 
     /// `None` if it holds no report of the reading's epoch, or none any more.
     pub fn bound(&self, reading: &Reading) -> Option<Bound> {
-        let (voucher, held) =
+        let ((voucher, _), held) =
             (self.voucher_at(reading.epoch)?, self.levels_mm.get(&reading.epoch)?);
         let levels = voucher.stations.iter().filter_map(|(_, key)| held.get(key).copied());
         let mm = bound_mm(reading.level_mm, levels.clone(), Quorum::of(voucher.stations.len()));
@@ -105,8 +105,6 @@ mod tests {
             schedule: SCHEDULE,
             charter: [1; 32],
             roster: [2; 32],
-            scale: Default::default(),
-            datum: None,
             stations: stations.map(|it| (format!("s{it}"), key(it))).collect(),
             witnesses: Vec::new(),
         }
@@ -117,7 +115,10 @@ mod tests {
             Report { charter: [1; 32], epoch, level_mm, scale: Default::default() }.message();
         let signature = SigningKey::from_bytes(&[station; 32]).sign(text.as_bytes()).to_bytes();
         let (station, signature) = (format!("s{station}"), Signature::from_bytes(&signature));
-        ReportEventJson { epoch, report: ReportJson { station, level_mm, signature } }
+        ReportEventJson {
+            epoch,
+            report: ReportJson { station, level_mm, scale: Default::default(), signature },
+        }
     }
 
     fn give(reports: &mut Reports, stations: Range<u8>, epoch: Epoch, level_mm: i32) {
@@ -132,7 +133,7 @@ mod tests {
     #[test]
     fn no_repeat_forgery_replay_or_stranger_narrows_the_bound() {
         let mut reports = Reports::default();
-        reports.vouch(&voucher(0, 0..30));
+        reports.vouch(&voucher(0, 0..30), Scale::default());
         give(&mut reports, 0..14, EPOCH, 1450);
         assert_eq!(bound(&reports, EPOCH), Some((None, 14)));
         give(&mut reports, 14..27, EPOCH, 1000);
@@ -150,11 +151,11 @@ mod tests {
     #[test]
     fn a_new_voucher_counts_the_newcomer_and_drops_the_leaver_from_its_date() {
         let mut reports = Reports::default();
-        reports.vouch(&voucher(0, 0..30));
+        reports.vouch(&voucher(0, 0..30), Scale::default());
         give(&mut reports, 0..15, EPOCH - 1, 1450);
         give(&mut reports, 0..15, EPOCH, 1450);
         assert!(!reports.offer(report(30, EPOCH, 1400), NOW_MS));
-        reports.vouch(&voucher(EPOCH, 1..31));
+        reports.vouch(&voucher(EPOCH, 1..31), Scale::default());
         reports.judge_again(NOW_MS);
         assert_eq!(bound(&reports, EPOCH - 1), Some((Some(0), 15)));
         assert_eq!(bound(&reports, EPOCH), Some((Some(50), 15)));
@@ -166,7 +167,7 @@ mod tests {
         (0..1000).for_each(|epoch| _ = reports.offer(report(0, epoch, 1450), None));
         (0..16).for_each(|it| _ = reports.offer(report(it, EPOCH, 1450), None));
         assert_eq!(reports.waiting.len(), MAX_WAITING);
-        reports.vouch(&voucher(0, 0..30));
+        reports.vouch(&voucher(0, 0..30), Scale::default());
         reports.judge_again(NOW_MS);
         assert_eq!(bound(&reports, EPOCH), Some((Some(0), 16)));
         assert_eq!((reports.levels_mm.len(), reports.waiting.len()), (1, 0));

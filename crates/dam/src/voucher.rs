@@ -7,8 +7,8 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use basin_archive::wire::VoucherJson;
-use basin_reading::{GroupKey, ReachId, SignedVoucher};
+use basin_archive::wire::VoucherWithRosterJson;
+use basin_reading::{Datum, GroupKey, ReachId, Scale, SignedVoucher, Voucher};
 
 use crate::disk::{Writer, write_durably};
 
@@ -19,14 +19,23 @@ pub struct Pin {
     pub key: GroupKey,
 }
 
+/// A voucher that the pinned key has signed.
+pub struct Vouched {
+    pub voucher: Voucher,
+    /// `None` if it came without its roster's text, as from a server of data format 8.
+    pub scale: Option<(Scale, Option<Datum>)>,
+    json: VoucherWithRosterJson,
+}
+
 impl Pin {
-    pub fn check(&self, json: VoucherJson) -> Result<SignedVoucher> {
-        let signed = SignedVoucher::from(json);
+    pub fn check(&self, json: VoucherWithRosterJson) -> Result<Vouched> {
+        let signed = SignedVoucher::from(json.voucher.clone());
         signed
             .verify(&self.key)
             .context("the voucher is forged, or `key_file` is the wrong key")?;
         ensure!(signed.voucher.reach == self.reach, "the voucher is of another reach");
-        Ok(signed)
+        let scale = json.roster_text.as_ref().and_then(|it| signed.voucher.scale_in(it));
+        Ok(Vouched { voucher: signed.voucher, scale, json })
     }
 }
 
@@ -34,7 +43,7 @@ pub struct VoucherFile(pub PathBuf);
 
 impl VoucherFile {
     /// The sources give the voucher again, so a damaged file is as good as none.
-    pub fn load(&self, pin: &Pin) -> Option<SignedVoucher> {
+    pub fn load(&self, pin: &Pin) -> Option<Vouched> {
         let bytes = fs::read(&self.0).ok()?;
         let checked =
             serde_json::from_slice(&bytes).map_err(Into::into).and_then(|it| pin.check(it));
@@ -44,9 +53,8 @@ impl VoucherFile {
             .ok()
     }
 
-    pub fn save(&self, signed: &SignedVoucher, writer: &mut Writer) {
-        let (path, json) =
-            (self.0.clone(), serde_json::json!(VoucherJson::from(signed)).to_string());
+    pub fn save(&self, vouched: &Vouched, writer: &mut Writer) {
+        let (path, json) = (self.0.clone(), serde_json::json!(vouched.json).to_string());
         let what = format!("the voucher {}", path.display());
         writer.save(what, move || Ok(write_durably(&path, json.as_bytes())?));
     }

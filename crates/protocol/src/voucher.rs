@@ -51,12 +51,8 @@ impl VoucherSignature {
 pub struct HeldVoucher(Option<VoucherSignature>);
 
 impl HeldVoucher {
-    /// Up to data format 8 a voucher left the datum out. Such a signature fits no text now, and is made again.
-    pub fn load(saved: &Saved, rosters: &Rosters, key: Option<GroupKey>) -> Self {
-        let is_outdated = |held: &VoucherSignature| {
-            held.with_text(rosters).zip(key).is_some_and(|(it, key)| it.verify(&key).is_err())
-        };
-        Self(load(saved, VOUCHER_LABEL).find(|held| !is_outdated(held)))
+    pub fn load(saved: &Saved) -> Self {
+        Self(load(saved, VOUCHER_LABEL).next())
     }
 
     /// Its signature, if it is for the roster with this digest.

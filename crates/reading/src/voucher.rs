@@ -1,4 +1,4 @@
-//! A voucher: the group key's word for who a reach's members are, and what its levels are measured from (S6).
+//! A voucher: the group key's word for who a reach's members are (S6).
 //!
 //! A client that pins only the group key, as a dam does, learns from it whose signatures count.
 
@@ -6,6 +6,8 @@ use alloc::string::{String, ToString};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::fmt;
+
+use sha2::{Digest, Sha256};
 
 use crate::key::Hex;
 use crate::roster::is_word;
@@ -29,8 +31,6 @@ pub struct Voucher {
     /// Names and identity keys, in the roster's order.
     pub stations: Vec<(String, NodeKey)>,
     pub witnesses: Vec<(String, NodeKey)>,
-    pub scale: Scale,
-    pub datum: Option<Datum>,
 }
 
 impl Voucher {
@@ -46,16 +46,20 @@ impl Voucher {
             roster: roster_digest,
             stations: identities(&roster.stations),
             witnesses: identities(&roster.witnesses),
-            scale: roster.annex.scale,
-            datum: roster.annex.datum.clone(),
         }
     }
 
     /// The date counts first, because a reach that is recovered may use a generation again.
-    /// Up to data format 8 a voucher left the datum out, so its roster is vouched for again.
     pub fn replaces(&self, other: &Self) -> bool {
-        let rank = |it: &Self| (it.from_epoch, it.generation, it.datum.is_some());
-        rank(self) > rank(other)
+        (self.from_epoch, self.generation) > (other.from_epoch, other.generation)
+    }
+
+    /// The scale and the datum of its roster, if this is that roster's text.
+    pub fn scale_in(&self, roster_text: &str) -> Option<(Scale, Option<Datum>)> {
+        let line = |name| roster_text.lines().find_map(|it| it.strip_prefix(name));
+        let from_epoch = line("scale ").map_or(Ok(0), str::parse).ok()?;
+        let datum = line("datum ").map(|it| Datum::try_from(it.to_string())).transpose().ok()?;
+        (Sha256::digest(roster_text)[..] == self.roster).then_some((Scale { from_epoch }, datum))
     }
 
     pub fn station_key(&self, name: &str) -> Option<NodeKey> {
@@ -78,8 +82,7 @@ impl fmt::Display for Voucher {
         for (role, members) in [("station", &self.stations), ("witness", &self.witnesses)] {
             members.iter().try_for_each(|(name, key)| writeln!(f, "{role} {name} {key}"))?;
         }
-        self.scale.fmt(f)?;
-        self.datum.iter().try_for_each(|datum| writeln!(f, "datum {datum}"))
+        Ok(())
     }
 }
 

@@ -6,8 +6,6 @@ use ed25519_dalek::{Signer, SigningKey};
 
 fn voucher() -> Voucher {
     Voucher {
-        scale: Default::default(),
-        datum: None,
         reach: ReachId(7),
         generation: 3,
         from_epoch: 359_812_345,
@@ -43,13 +41,4 @@ fn a_witness_cannot_be_hidden_in_the_name_of_another() {
     signed.voucher.witnesses[0].0 = format!("w1 {hidden}\nwitness w2");
     assert_eq!(signed.voucher.message(), voucher().message());
     assert!(signed.verify(&key).is_err());
-}
-
-#[test]
-fn a_voucher_of_a_calibrated_reach_ends_with_its_scale_and_datum() {
-    let (scale, datum) =
-        (basin_reading::Scale { from_epoch: 70 }, "NAVD 88".to_owned().try_into().ok());
-    let named = Voucher { scale, datum, ..voucher() };
-    assert_eq!(named.message(), voucher().message() + "scale 70\ndatum NAVD 88\n");
-    assert!(named.replaces(&voucher()) && !voucher().replaces(&named));
 }

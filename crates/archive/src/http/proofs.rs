@@ -12,7 +12,7 @@ use super::Api;
 use super::answer::{Answer, Cache, Params, Reach, Refusal, Span, keyed, parse_number};
 use crate::wire::{
     Encoded, MAX_EPOCHS_PER_ANSWER, MAX_PAGES_PER_ANSWER, MAX_PROOFS_PER_ANSWER, PageJson,
-    ProofJson, VoucherJson,
+    ProofJson, VoucherJson, VoucherWithRosterJson,
 };
 
 #[derive(Deserialize)]
@@ -34,7 +34,10 @@ pub async fn rosters(
 pub async fn voucher(Reach(archive): Reach) -> Answer {
     let newest =
         archive.voucher().ok_or_else(|| Refusal::unavailable("no voucher is known yet"))?;
-    Ok(Cache::Seconds(1).on(Json(VoucherJson::from(&*newest))))
+    let roster_text = archive.roster_at(newest.voucher.from_epoch).map(|it| it.message());
+    let roster_text = roster_text.filter(|it| newest.voucher.scale_in(it).is_some());
+    let voucher = VoucherJson::from(&*newest);
+    Ok(Cache::Seconds(1).on(Json(VoucherWithRosterJson { voucher, roster_text })))
 }
 
 pub async fn key(Reach(archive): Reach) -> Answer {

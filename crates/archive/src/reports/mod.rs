@@ -176,7 +176,8 @@ impl Archive {
         reports: &[SignedReport],
     ) -> Option<ReportsJson> {
         let roster = self.roster_at(epoch)?;
-        let reports = Vec::from_iter(by_seat(&roster, reports).map(ReportJson::from));
+        let json = |(station, report)| ReportJson::new(station, report, roster.annex.scale);
+        let reports = Vec::from_iter(by_seat(&roster, reports).map(json));
         reports.first()?;
         let (outcome, levels) = (self.outcome(epoch), reports.iter().map(|it| it.level_mm));
         let level_mm = outcome.and_then(Outcome::level_mm);
@@ -185,12 +186,10 @@ impl Archive {
         Some(ReportsJson { outcome: OutcomeJson { bound_mm, ..outcome }, reports, voucher: None })
     }
 
-    /// The newest voucher that it holds among those dated at or before the epoch. One of an earlier scale
-    /// would make the epoch's reports look forged.
+    /// The newest voucher that it holds among those dated at or before the epoch.
     pub fn voucher_at(&self, epoch: Epoch) -> Option<Arc<SignedVoucher>> {
         let newest = self.voucher().filter(|it| it.voucher.from_epoch <= epoch);
-        let held = newest.or_else(|| self.report_files()?.vouchers.at(&self.keyed()?.key, epoch));
-        held.filter(|it| it.voucher.scale >= self.scale_at(epoch))
+        newest.or_else(|| self.report_files()?.vouchers.at(&self.keyed()?.key, epoch))
     }
 }
 
@@ -231,7 +230,10 @@ impl ReportCursor {
         let named = |(epoch, report): (Epoch, SignedReport)| {
             let roster = archive.roster_at(epoch)?;
             let station = roster.stations.iter().find(|it| it.key == report.station)?;
-            Some(ReportEventJson { epoch, report: (&**station, &report).into() })
+            Some(ReportEventJson {
+                epoch,
+                report: ReportJson::new(station, &report, roster.annex.scale),
+            })
         };
         news.into_iter().filter_map(named).collect()
     }

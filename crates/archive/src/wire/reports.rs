@@ -1,6 +1,6 @@
 //! Stations' signed reports in JSON.
 
-use basin_reading::{Epoch, Member, NodeKey, Signature, SignedReport, Voucher};
+use basin_reading::{Epoch, Member, NodeKey, Scale, Signature, SignedReport, Voucher};
 use serde::{Deserialize, Serialize};
 
 use super::{OutcomeJson, VoucherJson, text};
@@ -26,6 +26,8 @@ pub struct ReportJson {
     #[serde(deserialize_with = "name")]
     pub station: String,
     pub level_mm: i32,
+    #[serde(default, skip_serializing_if = "Scale::is_original")]
+    pub scale: Scale,
     #[serde(with = "text")]
     pub signature: Signature,
 }
@@ -52,25 +54,25 @@ pub enum BadReport {
     Forged,
 }
 
-impl From<(&Member, &SignedReport)> for ReportJson {
-    fn from(
-        (station, &SignedReport { level_mm, signature, .. }): (&Member, &SignedReport),
-    ) -> Self {
-        Self { station: station.name.clone(), level_mm, signature }
-    }
-}
-
 impl ReportJson {
+    pub fn new(
+        station: &Member,
+        &SignedReport { level_mm, signature, .. }: &SignedReport,
+        scale: Scale,
+    ) -> Self {
+        Self { station: station.name.clone(), level_mm, scale, signature }
+    }
+
     /// The report that this claims to be, given its station's key, for the caller to verify.
     pub fn signed_by(&self, station: NodeKey) -> SignedReport {
         SignedReport { station, level_mm: self.level_mm, signature: self.signature }
     }
 
-    /// Verifies it under the key that a genuine voucher gives its station, and on the voucher's scale.
+    /// Verifies it under the key that a genuine voucher gives its station.
     pub fn check(&self, voucher: &Voucher, epoch: Epoch) -> Result<SignedReport, BadReport> {
         let report = self.signed_by(voucher.station_key(&self.station).ok_or(BadReport::Unlisted)?);
         report
-            .verify(voucher.charter, epoch, voucher.scale)
+            .verify(voucher.charter, epoch, self.scale)
             .map(|()| report)
             .map_err(|_| BadReport::Forged)
     }

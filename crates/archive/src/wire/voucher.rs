@@ -1,13 +1,21 @@
 //! A signed voucher in JSON.
 
-use basin_reading::{
-    Datum, Epoch, NodeKey, ReachId, Scale, Schedule, Signature, SignedVoucher, Voucher,
-};
+use basin_reading::{Epoch, NodeKey, ReachId, Schedule, Signature, SignedVoucher, Voucher};
 use serde::{Deserialize, Serialize};
 
 use super::text;
 
-/// `/v1/reaches/{reach}/voucher`, and the file in which a relay or a dam keeps that.
+/// `/v1/reaches/{reach}/voucher`, and the file in which a dam keeps that.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct VoucherWithRosterJson {
+    #[serde(flatten)]
+    pub voucher: VoucherJson,
+    /// The voucher signs its hash, and so the datum that it names.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub roster_text: Option<String>,
+}
+
+/// As it comes with reports, and as a relay keeps it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VoucherJson {
     #[serde(with = "text")]
@@ -22,10 +30,6 @@ pub struct VoucherJson {
     roster: [u8; 32],
     stations: Vec<IdentityJson>,
     witnesses: Vec<IdentityJson>,
-    #[serde(default, skip_serializing_if = "Scale::is_original")]
-    scale: Scale,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    datum: Option<Datum>,
     #[serde(with = "text")]
     signature: Signature,
 }
@@ -50,8 +54,6 @@ impl From<&SignedVoucher> for VoucherJson {
             roster: voucher.roster,
             stations: voucher.stations.iter().cloned().map(identity).collect(),
             witnesses: voucher.witnesses.iter().cloned().map(identity).collect(),
-            scale: voucher.scale,
-            datum: voucher.datum.clone(),
             signature: *signature,
         }
     }
@@ -69,8 +71,6 @@ impl From<VoucherJson> for SignedVoucher {
             roster: json.roster,
             stations: json.stations.into_iter().map(identity).collect(),
             witnesses: json.witnesses.into_iter().map(identity).collect(),
-            scale: json.scale,
-            datum: json.datum,
         };
         Self { voucher, signature: json.signature }
     }

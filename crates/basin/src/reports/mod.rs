@@ -24,7 +24,7 @@ use crate::source::SourceArgs;
 use crate::system::{note, now_ms, say};
 
 const HEADER: &str = "reach,epoch,time_ms,time,station,level_mm,reading_mm,bound_mm,\
-                      signature,reading_signature,voucher";
+                      signature,reading_signature,voucher,scale";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -130,7 +130,7 @@ fn write_rows(
         let mark = if report.station.starts_with(['=', '+', '-', '@']) { "'" } else { "" };
         let said = (format!("{mark}{}", report.station), report.level_mm, reading_mm, bound_mm);
         let signatures = (report.signature.to_text(), std::mem::take(&mut proofs));
-        rows.serialize((&reach, epoch, time_ms, &time, said, signatures))?;
+        rows.serialize((&reach, epoch, time_ms, &time, said, signatures, report.scale))?;
     }
     rows.flush()
 }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use basin_archive::dates::When;
 use basin_node::measurement::{last_place, whole_number};
 use basin_node::table::{self, keyword};
-use basin_reading::Signature;
+use basin_reading::{Scale, Signature};
 use basin_relay::in_order::InOrder;
 use basin_relay::wire::text::Text;
 use basin_relay::wire::{OutcomeJson, ReportJson, ReportsJson, Verdict};
@@ -232,6 +232,7 @@ impl Row {
         let listed = listed.get_or_insert_with(first);
         ensure!(listed.outcome == outcome, "its reading differs from that of the row before");
         listed.reports.push(ReportJson {
+            scale: Scale { from_epoch: self.optional("scale")?.unwrap_or(0) },
             station: self.needed("station")?.trim_start_matches('\'').into(),
             level_mm: self.number("level_mm")?,
             signature: self.signature("signature")?,

@@ -1,5 +1,6 @@
 //! Flood alerts across a calibration, with flood stages that nobody has converted.
 
+use basin_archive::wire::{ReportsJson, VoucherWithRosterJson};
 use basin_protocol::roster::{Calibration, Table};
 use basin_reading::{Epoch, Report, SignedReport};
 
@@ -86,4 +87,40 @@ async fn reports_that_were_taken_before_a_calibration_was_known_count_no_more() 
     calibrate(&mut rig, epoch);
     rig.witnesses[0].learn(&rig.rosters);
     eventually("the report is dropped", async || relay.archive.reports(epoch).is_empty()).await;
+}
+
+#[tokio::test]
+async fn reports_can_be_checked_though_the_voucher_of_their_scale_is_lost() {
+    let mut rig = with_stages();
+    let (epoch, station, old) =
+        (rig.group.now(), identity(1), rig.group.vouch_for(rig.rosters.charter()));
+    calibrate(&mut rig, epoch);
+    let (charter, scale, witness) =
+        (old.voucher.charter, rig.rosters.newest().annex.scale, &rig.witnesses[0]);
+    let signature =
+        station.sign(Report { charter, epoch, level_mm: 7, scale }.message().as_bytes());
+    witness.learn(&rig.rosters);
+    witness
+        .archive
+        .publish_reports(epoch, &[SignedReport { station: station.key(), level_mm: 7, signature }]);
+    let path = format!("/v1/reaches/r07/reports?from={epoch}&to={epoch}");
+    let served: Vec<ReportsJson> = client().get_json(&witness.member.http, &path).await.unwrap();
+    assert!(served[0].reports[0].check(&old.voucher, epoch).is_ok());
+}
+
+#[tokio::test]
+async fn a_voucher_keeps_its_text_and_proves_the_datum_by_its_roster() {
+    let mut rig = with_stages();
+    let epoch = rig.group.now();
+    calibrate(&mut rig, epoch);
+    let (roster, witness) = (rig.rosters.newest(), &rig.witnesses[0]);
+    let signed = rig.group.vouch_for(roster);
+    witness.learn(&rig.rosters);
+    witness.archive.publish_voucher(signed.clone());
+    let served: VoucherWithRosterJson =
+        client().get_json(&witness.member.http, "/v1/reaches/r07/voucher").await.unwrap();
+    let (text, voucher) = (served.roster_text.unwrap(), &signed.voucher);
+    assert!(voucher.message().lines().last().unwrap().starts_with("witness "));
+    assert_eq!(voucher.scale_in(&text), Some((roster.annex.scale, roster.annex.datum.clone())));
+    assert_eq!(voucher.scale_in(&text.replace("NAVD88", "NGVD29")), None);
 }
