@@ -247,3 +247,16 @@ fn o11_no_proposal_of_the_roster_before_crosses_a_calibration() {
     };
     assert_eq!([(9, 0), (10, 0), (10, 1), (20, 1)].map(counts), [true, false, true, true]);
 }
+
+#[test]
+#[should_panic(expected = "it reports on the earlier datum")]
+fn known_issue_a_table_that_data_format_8_left_on_an_earlier_datum_is_not_used() {
+    let mut rosters = rosters(4, 4);
+    amend(&mut rosters, 10, Change::OldRecalibrate(calibration("GAUGE", 0..4, 0)));
+    amend(&mut rosters, 20, Change::OldRecalibrate(calibration("NAVD88", 0..3, 100)));
+    assert_eq!(
+        rosters.calibrated_mm(&station(3).key(), 20, 7),
+        None,
+        "it reports on the earlier datum"
+    );
+}
