@@ -10,4 +10,4 @@
 
 **Tests.** `o11_a_new_datum_ends_every_table_that_it_does_not_set`, and `o11_a_calibration_of_data_format_8_makes_the_roster_that_it_made_then`.
 
-**Cost.** A calibration that waits across the upgrade must be planned again. A table that the earlier release left on an old datum stays until it is ordered anew.
+**Cost.** A calibration that waits across the upgrade must be planned again. A station whose table the earlier release left on an old datum reports nothing until it gets another.

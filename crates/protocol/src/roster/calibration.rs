@@ -171,9 +171,25 @@ impl Rosters {
         })
     }
 
+    /// Up to data format 8, a step that gave a new datum with new tables left the other stations theirs.
+    fn is_left_on_an_old_datum(&self, station: &NodeKey, epoch: Epoch) -> bool {
+        let so_far = self.since(0).windows(2).rev().skip_while(|it| it[1].from_epoch > epoch);
+        let mut verdicts = so_far.filter_map(|it| {
+            let step = it[1].amendment.as_ref()?.change.calibration()?;
+            let [before, after] = [&it[0], &it[1]].map(|it| it.annex.datum.as_ref());
+            let is_set = step.tables.contains_key(station);
+            let moves_the_rest =
+                before.is_some() && !Datum::are_same(before, after) && !step.tables.is_empty();
+            (is_set || moves_the_rest).then_some(!is_set)
+        });
+        verdicts.next().unwrap_or(false)
+    }
+
     /// What a station reports when its gauge shows this stage. `None` if it awaits its table.
     pub fn calibrated_mm(&self, station: &NodeKey, epoch: Epoch, stage_mm: i32) -> Option<i32> {
-        if self.at(epoch).annex.awaits_table(station) {
+        if self.at(epoch).annex.awaits_table(station)
+            || self.is_left_on_an_old_datum(station, epoch)
+        {
             return None;
         }
         Some(self.table(station, epoch).map_or(stage_mm, |table| table.level_mm(stage_mm)))

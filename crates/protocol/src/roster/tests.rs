@@ -249,8 +249,7 @@ fn o11_no_proposal_of_the_roster_before_crosses_a_calibration() {
 }
 
 #[test]
-#[should_panic(expected = "it reports on the earlier datum")]
-fn known_issue_a_table_that_data_format_8_left_on_an_earlier_datum_is_not_used() {
+fn o11_a_table_that_data_format_8_left_on_an_earlier_datum_is_not_used() {
     let mut rosters = rosters(4, 4);
     amend(&mut rosters, 10, Change::OldRecalibrate(calibration("GAUGE", 0..4, 0)));
     amend(&mut rosters, 20, Change::OldRecalibrate(calibration("NAVD88", 0..3, 100)));
