@@ -32,6 +32,12 @@ To say `missed` only on every witness's word would mend the snapshots and two li
 
 ## These could be mended, at a price that was not paid
 
+**A short stall of the only honest witness** gives two readings: 0.4 s is enough on real processes. A station could wait for a word from each witness whose prevote the proposal lacks.
+That wait must end 16Δ before the deadline, or one dead witness and 14 spoilers make the epoch late. Three liars choose when to propose, so they would wait for a stall in the epoch's second half.
+One liar could also hold every epoch until then, and have the honest signers struck for it (S7). The rule needs two new messages. It was drafted, but never compiled or run.
+
+**A refusal under former witnesses' keys ends C6's wait,** so their thief can put a late epoch out of order. A station that they have misled refuses that epoch for good, so the wait must end some time. Ending it only after five epochs was not tried. It has no test.
+
 **Three lying witnesses leave reports out.** Agreement among the stations mends it, and was measured at 84 late epochs in 8,000, against 2.
 A smaller rule would have the honest witness show the stations what was left out. It lets one lying witness hold a true permit for 10 s beside one slow station, and the wrong level still reaches the history. It was not built.
 

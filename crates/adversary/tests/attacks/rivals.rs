@@ -95,6 +95,19 @@ fn a7_nor_does_it_on_disks_that_take_50_ms() {
     }
 }
 
+/// Stations sign on silence, since the honest witness may as well be dead.
+#[test]
+#[should_panic(expected = "both sides sign")]
+fn known_issue_a_stall_of_the_only_honest_witness_gets_no_second_level_signed() {
+    let mut stage = Stage::new(far_flung(), 3);
+    stage.next_epoch();
+    let ([high, low], now_ms) = (stage.rivals(), stage.world.now_ms());
+    stage.world.stall(&[HONEST_WITNESS], now_ms..now_ms + 600);
+    let (high, low) = (stage.call(SIDES[0], high), stage.call(SIDES[1], low));
+    stage.world.run_for_ms(8 * DELTA_MS);
+    assert!(!(high() && low()), "both sides sign");
+}
+
 #[test]
 fn a6_a_station_that_has_signed_one_level_signs_no_other_after_a_restart() {
     let mut stage = Stage::new(far_flung(), 3);
