@@ -23,7 +23,7 @@ from support.system import get, get_json, wait_for
 
 ROUNDS = int(os.environ.get("BASIN_POWER_ROUNDS", 1))
 STATIONS = int(os.environ.get("BASIN_POWER_STATIONS", 5))
-SEED = int(os.environ.get("BASIN_POWER_SEED", 1))
+SEED = int(os.environ.get("BASIN_POWER_SEED", random.randrange(10**6)))
 PERIOD_MS = 1500
 # So that a cut often falls between a write and its sync.
 SYNC_MS = 15
@@ -36,6 +36,7 @@ class Trial:
         self.basin, self.power, self.syncs = basin, power, syncs
         self.stations, self.witnesses = basin.plan.station_names("r01"), basin.plan.witness_names()
         self.all = [*self.stations, *self.witnesses, "relay1"]
+        print(f"BASIN_POWER_SEED={SEED}")
         self.draw = random.Random(SEED)
         self.served = []
         self.is_over = False
