@@ -69,6 +69,7 @@ async fn a_reading_that_comes_before_its_calibration_is_not_judged_by_the_old_st
     eventually("the witness is gone", async || relay.metric("basin_relay_witnesses_heard") == 0)
         .await;
     relay.archive.record(&[rig.group.reading_of(first + 3, ZERO_MM + 1000)]).unwrap();
+    assert_eq!(relay.archive.latest_of_known_scale().unwrap().epoch, first + 2);
     // The alerts take a step at each change, and nothing shows a step that raises none.
     tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
     assert!(!feed(&relay).await.contains("<entry>"));
