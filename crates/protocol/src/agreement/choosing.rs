@@ -42,6 +42,8 @@ pub struct Choosing {
     /// It is time for its first bid, but the reports give no level yet.
     lacks_a_level: bool,
     turns: Turns,
+    /// An earlier permit is unsigned, so it may prevote no level yet (C6).
+    pub is_barred: bool,
     outbox: Vec<(Seat, Step)>,
     wake_at_ms: Option<u64>,
 }
@@ -59,6 +61,7 @@ impl Choosing {
             has_bid: false,
             lacks_a_level: false,
             turns: Turns::new(instance),
+            is_barred: false,
             outbox: Vec::new(),
             wake_at_ms: None,
             gathering,
@@ -109,7 +112,7 @@ impl Choosing {
         if at.may_sign && self.owes_a_first_bid() && (has_every_view || self.lacks_a_level) {
             self.bid_first(at);
         }
-        let next_turn_ms = self.turns.next_end().map(|(end_ms, _)| at.now.unix_ms_at(end_ms));
+        let next_turn_ms = self.next_end().map(|(end_ms, _)| at.now.unix_ms_at(end_ms));
         let to_sign = [self.closes_at_ms(at), self.bids_at_ms(at.now), next_turn_ms];
         let to_sign = to_sign.into_iter().flatten().filter(|_| at.may_sign);
         self.wake_at_ms = to_sign.chain(self.gathering.passes_on_at_ms()).min();
@@ -243,9 +246,14 @@ impl Choosing {
         }
     }
 
+    /// Further turns could bring no prevote sooner while it is barred, so it puts them off.
+    fn next_end(&self) -> Option<(u64, u8)> {
+        self.turns.next_end().filter(|_| !(self.is_barred && self.has_chosen()))
+    }
+
     /// A4: it bids on even if it has chosen, for the sake of those that have not.
     fn end_turns(&mut self, now: Now) {
-        while let Some((_, turn)) = self.turns.next_end().filter(|it| it.0 <= now.monotonic_ms) {
+        while let Some((_, turn)) = self.next_end().filter(|it| it.0 <= now.monotonic_ms) {
             if let Some(median) = self.turns.end(turn) {
                 self.bid(now, turn + 1, median);
             }

@@ -4,7 +4,7 @@ use basin_reading::NodeKey;
 
 use super::{Node, Turn};
 use crate::board::{Asker, MAX_NAMES};
-use crate::history::Message::Fetch;
+use crate::history::Message::{Fetch, FetchOutcomes};
 use crate::keys::Repair;
 use crate::log;
 use crate::machine::Lane;
@@ -82,13 +82,13 @@ impl Node {
     pub(super) fn is_beyond_its_ration(&self, from: NodeKey, message: &Message) -> bool {
         let first_unpaged = self.known.log.state().first_unpaged().unwrap_or(0);
         match message {
-            Message::History(Fetch(span)) if span.last < first_unpaged => {
+            Message::History(Fetch(span) | FetchOutcomes(span)) if span.last < first_unpaged => {
                 !self.rations.allows_backfill(self.now_ms, self.asker(from))
             }
             Message::Hello(_)
             | Message::Survey(_)
             | Message::Repair(Repair::Ask(_))
-            | Message::History(Fetch(_))
+            | Message::History(Fetch(_) | FetchOutcomes(_))
             | Message::Log(log::Message::Want(_)) => {
                 !self.rations.allows(self.now_ms, self.asker(from))
             }

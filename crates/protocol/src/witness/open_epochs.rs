@@ -156,7 +156,9 @@ impl Witness {
     ) -> Result<Vec<Effect>, E> {
         let roster = view.known.rosters.at(epoch);
         let (awaited, generation) = (self.absences.awaited(roster), roster.generation);
+        let is_barred = !self.epoch_order.allows_a_level(view, epoch);
         let Some(open) = self.open(view, epoch) else { return Ok(Vec::new()) };
+        open.choosing.is_barred = is_barred;
         let may_sign =
             !sits_out(view, epoch) && Epochs(view).voting_roster(Span::one(epoch)).is_some();
         let at = Context { now: view.now, may_sign, awaited, hindsight: &|it| view.hindsight(it) };

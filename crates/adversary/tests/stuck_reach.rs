@@ -1,0 +1,78 @@
+//! A reach that is held up by an unsigned permit must not load the links so much that it stays stuck.
+#![cfg(test)]
+
+use basin_adversary::sim::{Plan, Role, World};
+use basin_protocol::agreement::Step;
+use basin_protocol::history;
+use basin_protocol::signing::Topic;
+use basin_protocol::wire::{Message, ShownPermit, ToStation, ToWitness};
+use basin_reading::Epoch;
+
+const EPOCHS: usize = 6;
+
+/// The shares for one epoch are lost, as on a full link. It returns three epochs later.
+fn stuck() -> (World, Epoch) {
+    let mut world = World::signing(Plan::of(7, 4));
+    let epoch = world.epoch() + 1;
+    world.lose(move |_, message| {
+        matches!(message, Message::ToWitness(ToWitness::Signing(it))
+            if it.topic == Topic::Reading(epoch) && it.share.is_some())
+    });
+    world.run_epochs(4);
+    assert_eq!(world.level_mm(epoch), None);
+    (world, epoch)
+}
+
+fn count(world: &mut World, is_counted: fn(&Message) -> bool) -> usize {
+    let sent = world.tap(move |_, message| is_counted(&message).then_some(()));
+    world.run_epochs(EPOCHS as u64);
+    sent.take().len()
+}
+
+fn is_a_call_with_the_whole_permit(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::ToStation(ToStation::Signing { permit: Some(ShownPermit::Whole(_)), .. })
+    )
+}
+
+#[test]
+fn s1_a_station_that_holds_an_old_permit_is_not_called_with_it_again() {
+    let (mut world, epoch) = stuck();
+    assert_eq!(count(&mut world, is_a_call_with_the_whole_permit), 0);
+    world.heal_network();
+    world.run_epochs(2);
+    assert!(world.level_mm(epoch).is_some());
+}
+
+#[test]
+fn s1_a_silent_station_is_sent_an_old_permit_twice_a_period() {
+    let (mut world, _) = stuck();
+    let silent = world.ids(Role::Station)[0];
+    world.lose(move |letter, _| letter.from == silent);
+    world.run_epochs(4);
+    let sent = count(&mut world, is_a_call_with_the_whole_permit);
+    assert!((2 * EPOCHS..=2 * (EPOCHS + 1)).contains(&sent), "{sent}");
+}
+
+#[test]
+fn h1_no_answer_carries_a_permit_over_a_radio_to_a_node_that_holds_it() {
+    let (mut world, _) = stuck();
+    let stations = world.ids(Role::Station);
+    let sent = world.tap(move |letter, message| {
+        let Message::History(history::Message::Answer(outcomes)) = message else { return None };
+        let is_by_radio = stations.contains(&letter.from) || stations.contains(&letter.to);
+        outcomes.settled.iter().find_map(|it| it.value.level_mm()).filter(|_| is_by_radio)
+    });
+    world.run_epochs(EPOCHS as u64);
+    assert_eq!(sent.take().len(), 0);
+}
+
+#[test]
+fn a4_witnesses_that_may_prevote_no_level_bid_one_turn() {
+    let is_a_later_bid = |it: &Message| {
+        matches!(it, Message::ToWitness(ToWitness::Choosing { step: Step::Bid(it), .. })
+            if it.bid.turn > 1)
+    };
+    assert_eq!(count(&mut stuck().0, is_a_later_bid), 0);
+}
