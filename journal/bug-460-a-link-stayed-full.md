@@ -24,7 +24,7 @@ A connection takes over the nearness of the one before for a minute, and one qui
 Dropping repairs whenever a reach is stalled was weighed and not tried: on lossy radios among liars, that could keep a reach stalled.
 
 These changes shifted `k2_pleading_liars_make_no_epoch_late_on_shared_processors`, which then had two late epochs. Two attempts to leave that run as it was failed: a question as long as a fetch, and whole answers between witnesses.
-A trace showed the cause: plans of 7 KB were proposed while the open epoch still lacked its permit. A plan for a plea now waits for that (B4).
+A trace showed the cause: plans of 7 KB were proposed while the open epoch still lacked its permit. A plan for a plea, and its result, now wait for that (B4). To hold them back only from 6Δ after the tick left three late epochs. That run is near the processor's limit, and only its one seed was tried.
 
 **Tests.** `adversary/tests/stuck_reach.rs`, and `transport/tests/simulated/queues.rs`.
 

@@ -138,6 +138,12 @@ fn limit_a_key_that_is_stalled_past_the_first_epoch_costs_that_one_alone() {
 }
 
 #[test]
+#[should_panic(expected = "the first epoch is lost")]
+fn known_issue_a_key_that_is_stalled_past_the_first_epoch_costs_none() {
+    assert_eq!(on_time_after_a_late_key(5800), [true, true], "the first epoch is lost");
+}
+
+#[test]
 fn k4_witnesses_that_all_lose_their_disks_and_pins_found_no_second_key() {
     let mut world = World::signing(Plan::of(5, 4));
     for id in world.ids(Role::Witness) {

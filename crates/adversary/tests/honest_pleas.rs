@@ -47,6 +47,33 @@ fn limit_a_second_station_that_misses_every_sharing_gets_each_later() {
 }
 
 #[test]
+#[should_panic(expected = "a share took over a minute")]
+fn known_issue_a_second_station_that_misses_every_sharing_gets_each_in_a_minute() {
+    assert!(miss_sharings(&[5, 6]) <= SHARE_MS, "a share took over a minute");
+}
+
+/// Plans try the sharings in a fixed order, and each with too few live holders takes 20 s to fail.
+#[test]
+#[should_panic(expected = "a share took over a minute")]
+fn known_issue_a_share_comes_in_a_minute_though_only_one_old_sharing_has_its_holders() {
+    let mut world = World::signing(Plan::of(9, 4));
+    let swap = |world: &mut World, leaver| {
+        let newcomer = world.add_node(Role::Station);
+        assert!(world.swap(leaver, newcomer, SHARE_MS).is_some());
+        world.run_epochs(3);
+        world.switch_off(leaver);
+        newcomer
+    };
+    world.switch_off(8);
+    swap(&mut world, 1);
+    world.crash(0);
+    let later = [7, 6, 5].map(|leaver| swap(&mut world, leaver));
+    later.into_iter().for_each(|id| world.switch_off(id));
+    world.restart_on(0, Disk::default());
+    assert!(world.run_until(SHARE_MS, |it| it.holds_share(0)), "a share took over a minute");
+}
+
+#[test]
 fn k2_a_new_roster_gives_all_liars_together_one_plea() {
     let mut world = World::signing(Plan::of(5, 4));
     world.form_gang(&[0, 1], Strategy::Plead);

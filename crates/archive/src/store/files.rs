@@ -4,7 +4,9 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
+use std::thread::Builder;
 
 use rustix::io::Errno;
 
@@ -81,6 +83,31 @@ pub fn create_dir_durably(dir: &Path) -> io::Result<()> {
     sync_parent(dir)
 }
 
+/// Does work that ends in syncs on several files at once, since a disk serves the syncs that wait together
+/// with one flush. After an outage there are hundreds, and a new reading waits for them all.
+pub fn each_at_once<T: Sync>(
+    items: &[T],
+    work: impl Fn(&T) -> Result<(), StoreError> + Sync,
+) -> Result<(), StoreError> {
+    const MOST_THREADS: usize = 32;
+    let do_all = |share: &[T]| share.iter().try_for_each(&work);
+    if items.len() <= 2 {
+        return do_all(items);
+    }
+    std::thread::scope(|scope| {
+        let begin = |share| (share, Builder::new().spawn_scoped(scope, move || do_all(share)));
+        let threads = Vec::from_iter(items.chunks(items.len().div_ceil(MOST_THREADS)).map(begin));
+        threads.into_iter().try_for_each(|(share, thread)| match thread {
+            Ok(thread) => thread.join().unwrap_or_else(|panic| resume_unwind(panic)),
+            Err(_) => do_all(share),
+        })
+    })
+}
+
+pub fn write_all_again(paths: impl Iterator<Item = PathBuf>) -> Result<(), StoreError> {
+    each_at_once(&Vec::from_iter(paths), |path| write_again(path).map_err(at(path)))
+}
+
 /// Makes durable whatever a file seems to hold. A sync alone would not: after one has failed, Linux may
 /// go on showing bytes that the disk lacks, and call them written. The same bytes go to the same
 /// places, so a crash meanwhile spoils nothing.
@@ -150,5 +177,15 @@ mod tests {
         let expected = [&[b'x'; BLOCK_BYTES][..], &[b'\n'; BLOCK_BYTES], b"x"].concat();
         assert_eq!(failing(Errno::IO).unwrap(), expected);
         assert!(failing(Errno::NOMEM).is_err());
+    }
+
+    #[test]
+    fn many_files_wait_for_their_syncs_together_and_no_failure_is_lost() {
+        let together = std::sync::Barrier::new(32);
+        let done = each_at_once(&Vec::from_iter(0..64), |number| {
+            together.wait();
+            if *number == 63 { Err(at(Path::new("last"))(Errno::IO.into())) } else { Ok(()) }
+        });
+        assert!(done.is_err());
     }
 }

@@ -3,6 +3,7 @@
 //! No page is signed while a reach is down, and no proof can be dropped before then, since a station
 //! that comes back needs them all. So they grow with the outage, as the outcomes do, and none is
 //! kept in memory. Each is a [line](super::lines) in the file of every stretch that it touches.
+//! A long run has files of longer stretches, or an outage would take 67 files for each day.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -17,9 +18,25 @@ use super::files::{self, at};
 use super::{StoreError, lines};
 use crate::lock;
 
-const EXTENSION: &str = ".missed";
-/// Every question reads a whole file, of up to 100 KB.
-const FILE_EPOCHS: u64 = 256;
+/// The files for runs of one kind.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Shelf {
+    extension: &'static str,
+    file_epochs: u64,
+}
+
+/// Every question reads a whole file of each kind, of up to 100 KB.
+const SHORT: Shelf = Shelf { extension: ".missed", file_epochs: 256 };
+const LONG: Shelf = Shelf { extension: ".outages", file_epochs: 256 * 256 };
+
+type FileId = (Shelf, u64);
+
+impl Shelf {
+    fn files_of(self, epochs: &RangeInclusive<Epoch>) -> impl Iterator<Item = FileId> + use<> {
+        (epochs.start() / self.file_epochs..=epochs.end() / self.file_epochs)
+            .map(move |it| (self, it))
+    }
+}
 
 /// A run of epochs, and the proof that they are missed.
 pub type MissedRun = (RangeInclusive<Epoch>, Bytes);
@@ -39,8 +56,10 @@ impl MissedProofs {
 
     pub fn write_again(&self) -> Result<(), StoreError> {
         let _writer = lock(&self.writer);
-        let mut paths = files::list(&self.dir, EXTENSION)?.into_iter().map(|it| self.path(it));
-        paths.try_for_each(|path| files::write_again(&path).map_err(at(&path)))
+        [SHORT, LONG].into_iter().try_for_each(|shelf| {
+            let numbers = files::list(&self.dir, shelf.extension)?;
+            files::write_all_again(numbers.into_iter().map(|number| self.path((shelf, number))))
+        })
     }
 
     /// Returns once they are durable. A run within one that is held writes nothing.
@@ -48,24 +67,25 @@ impl MissedProofs {
         let _writer = lock(&self.writer);
         let mut by_file: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for run in runs {
-            files_of(&run.0).for_each(|number| by_file.entry(number).or_default().push(run));
+            files_of(&run.0).for_each(|file| by_file.entry(file).or_default().push(run));
         }
-        for (number, runs) in by_file {
-            let held = self.read(number, 0);
+        files::each_at_once(&Vec::from_iter(by_file), |&(file, ref runs)| {
+            let held = self.read(file, 0);
             let is_new = |run: &&MissedRun| !held.iter().any(|it| covers(&it.0, &run.0));
-            let new = runs.into_iter().filter(is_new);
+            let new = runs.iter().copied().filter(is_new);
             let new: Vec<_> = new.map(|(run, proof)| (*run.end(), (run, &proof[..]))).collect();
             if !new.is_empty() {
-                lines::append(&self.path(number), &new).map_err(at(&self.path(number)))?;
+                lines::append(&self.path(file), &new).map_err(at(&self.path(file)))?;
             }
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
     /// The runs that overlap these epochs, which the caller keeps short. The newest comes first,
     /// and none lies within another.
     pub fn overlapping(&self, epochs: &RangeInclusive<Epoch>) -> Vec<MissedRun> {
-        let held = files_of(epochs).flat_map(|number| self.read(number, *epochs.start()));
+        let files = SHORT.files_of(epochs).chain(LONG.files_of(epochs));
+        let held = files.flat_map(|file| self.read(file, *epochs.start()));
         let mut runs: Vec<_> = held.filter(|(run, _)| run.start() <= epochs.end()).collect();
         runs.sort_by_key(|(run, _)| (Epoch::MAX - run.end(), *run.start()));
         runs.dedup_by(|inner, outer| covers(&outer.0, &inner.0));
@@ -80,17 +100,19 @@ impl MissedProofs {
     ) {
         let _writer = lock(&self.writer);
         let runs = self.overlapping(epochs);
-        for number in BTreeSet::from_iter(runs.iter().flat_map(|(run, _)| files_of(run))) {
-            if self.read(number, 0).iter().all(|(run, _)| is_needless(run)) {
+        // Up to data format 8, long runs were among the short ones.
+        let files = runs.iter().flat_map(|(run, _)| SHORT.files_of(run).chain(LONG.files_of(run)));
+        for file in BTreeSet::from_iter(files) {
+            if self.read(file, 0).iter().all(|(run, _)| is_needless(run)) {
                 // One that stays costs only its room.
-                fs::remove_file(self.path(number)).ok();
+                fs::remove_file(self.path(file)).ok();
             }
         }
     }
 
     /// The runs in one file that do not end before this epoch.
-    fn read(&self, number: u64, from: Epoch) -> Vec<MissedRun> {
-        let path = self.path(number);
+    fn read(&self, file: FileId, from: Epoch) -> Vec<MissedRun> {
+        let path = self.path(file);
         let records = lines::read(&path, |last| last >= from).unwrap_or_else(|error| {
             tracing::error!(path = %path.display(), %error, "cannot read the archive");
             Vec::new()
@@ -101,13 +123,15 @@ impl MissedProofs {
         records.into_iter().filter_map(run).collect()
     }
 
-    fn path(&self, number: u64) -> PathBuf {
-        files::path(&self.dir, number, EXTENSION)
+    fn path(&self, (shelf, number): FileId) -> PathBuf {
+        files::path(&self.dir, number, shelf.extension)
     }
 }
 
-fn files_of(epochs: &RangeInclusive<Epoch>) -> RangeInclusive<u64> {
-    epochs.start() / FILE_EPOCHS..=epochs.end() / FILE_EPOCHS
+/// Where this run is written.
+fn files_of(run: &RangeInclusive<Epoch>) -> impl Iterator<Item = FileId> + use<> {
+    let is_long = run.end().saturating_sub(*run.start()) >= SHORT.file_epochs;
+    if is_long { LONG } else { SHORT }.files_of(run)
 }
 
 fn covers(outer: &RangeInclusive<Epoch>, inner: &RangeInclusive<Epoch>) -> bool {
@@ -147,8 +171,37 @@ mod tests {
         let proofs = holding(dir.path(), &[5..=5, 300..=600, 700..=700]);
         let files_after = |paged| {
             proofs.forget(&(paged..=paged), |run| *run.end() <= paged);
-            files::list(dir.path(), EXTENSION).unwrap()
+            [SHORT, LONG].map(|it| files::list(dir.path(), it.extension).unwrap())
         };
-        assert_eq!([5, 599, 600, 700].map(files_after), [vec![1, 2], vec![1, 2], vec![2], vec![]]);
+        let (both, short) = ([vec![2], vec![0]], [vec![2], vec![]]);
+        assert_eq!(
+            [5, 599, 600, 700].map(files_after),
+            [both.clone(), both, short, [vec![], vec![]]]
+        );
+    }
+
+    #[test]
+    fn an_outage_of_ten_days_takes_three_files() {
+        let dir = tempfile::tempdir().unwrap();
+        let proofs =
+            holding(dir.path(), &Vec::from_iter((0..42).map(|it| it * 4096..=it * 4096 + 4095)));
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 3);
+        assert_eq!(runs(&proofs, 65_535..=65_536), [65_536..=69_631, 61_440..=65_535]);
+    }
+
+    #[test]
+    fn a_long_run_of_data_format_8_is_found_and_forgotten() {
+        let dir = tempfile::tempdir().unwrap();
+        for name in ["v2-0000000001.missed", "v2-0000000002.missed"] {
+            lines::append(&dir.path().join(name), &[(600, (300_u64..=600, &b"300..=600"[..]))])
+                .unwrap();
+        }
+        let proofs = holding(dir.path(), &[]);
+        assert_eq!(runs(&proofs, 550..=550), [300..=600]);
+        let files_after = |paged| {
+            proofs.forget(&(paged..=paged), |run| *run.end() <= paged);
+            fs::read_dir(dir.path()).unwrap().count()
+        };
+        assert_eq!([599, 600].map(files_after), [2, 0]);
     }
 }

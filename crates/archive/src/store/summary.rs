@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::path::PathBuf;
 
 use super::StoreError;
-use super::files::{at, write_again};
+use super::files::write_all_again;
 use super::runs::Runs;
 use crate::blocks::write_at;
 
@@ -33,10 +33,8 @@ impl Summary {
         let saved_at = fs::metadata(&path).and_then(|it| it.modified()).ok();
         let mut is_outdated = false;
         let mut summary = Self { path, full: Runs::default() };
+        write_all_again(numbers.iter().filter(|it| !before.contains(**it)).map(|it| file_of(*it)))?;
         for (age, number) in numbers.into_iter().rev().enumerate() {
-            if !before.contains(number) {
-                write_again(&file_of(number)).map_err(at(&file_of(number)))?;
-            }
             let is_unchanged = fs::metadata(file_of(number))
                 .is_ok_and(|it| it.len() >= least_bytes && it.modified().ok() <= saved_at);
             is_outdated |= before.contains(number) && !is_unchanged;

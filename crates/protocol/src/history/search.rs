@@ -25,6 +25,8 @@ pub struct Horizon {
     pub first_epoch: Epoch,
     /// The first epoch that no settled page covers.
     pub first_unpaged: Epoch,
+    /// The first epoch after the last recovery.
+    pub resumed_from: Epoch,
 }
 
 impl Horizon {
@@ -33,6 +35,7 @@ impl Horizon {
         Some(Self {
             first_epoch: state.founding?.first_epoch,
             first_unpaged: state.first_unpaged()?,
+            resumed_from: state.orders.resumed_from,
         })
     }
 
@@ -154,15 +157,17 @@ pub struct Searches {
     old: Search,
     /// K7: for the blank page whose turn it is, should it be signed and kept back.
     blank: Search,
+    /// K7: for what the next page rests on, where an outage lies between that and the recent epochs.
+    next_page: Search,
     pub copying: Copying,
 }
 
 impl Searches {
     pub fn new(backfill_bytes_per_s: u64) -> Self {
-        let (recent, wanted, sources, old, blank) = Default::default();
+        let (recent, wanted, sources, old, blank, next_page) = Default::default();
         let copying = Copying::new(backfill_bytes_per_s);
         let backfill_bytes_per_s = backfill_bytes_per_s.min(SEARCH_BYTES_PER_S);
-        Self { backfill_bytes_per_s, recent, wanted, sources, old, blank, copying }
+        Self { backfill_bytes_per_s, recent, wanted, sources, old, blank, next_page, copying }
     }
 
     /// A client has asked for this epoch. It waits its turn only behind another of the same page,
@@ -183,7 +188,9 @@ impl Searches {
     /// This peer's answer had something new.
     pub fn on_answer(&mut self, peer: NodeKey) {
         let wanted = self.wanted.iter_mut().map(|(_, search)| search);
-        for search in wanted.chain([&mut self.recent, &mut self.old, &mut self.blank]) {
+        for search in
+            wanted.chain([&mut self.recent, &mut self.old, &mut self.blank, &mut self.next_page])
+        {
             search.answered_by = Some(peer);
         }
     }
@@ -191,7 +198,7 @@ impl Searches {
     pub fn wake_at_ms(&self) -> Option<u64> {
         let wanted = self.wanted.iter().map(|(_, search)| search);
         wanted
-            .chain([&self.recent, &self.old, &self.blank])
+            .chain([&self.recent, &self.old, &self.blank, &self.next_page])
             .filter_map(|it| it.due_ms)
             .chain(self.copying.due_ms)
             .min()
@@ -281,6 +288,11 @@ impl Searches {
             (last <= below).then_some(Span::one(last))
         };
         asks.extend(self.blank.ask(now_ms, at_once, peers, next, |_| true));
+        // After a recovery nobody knows the outage's epochs, and the old search asks everybody for each.
+        let end = horizon.first_unpaged.saturating_add(Page::EPOCHS);
+        let is_behind = horizon.first_unpaged < horizon.resumed_from && end <= recent_first;
+        let lack = |below| is_behind.then(|| within(needed, end - 1)(below)).flatten();
+        asks.extend(self.next_page.ask(now_ms, at_once, peers, lack, is_worth_asking));
         asks
     }
 }

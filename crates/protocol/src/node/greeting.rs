@@ -189,6 +189,9 @@ impl Node {
             forgotten: Forgotten::default(),
             clock_ms: self.now_ms,
             last_report: self.witness.as_ref().and_then(|it| it.last_report_of(&from)),
+            has_run_since: Some(
+                self.known.recovery.first_own_epoch(turn.view(&self.known).situation()),
+            ),
         };
         // A page can be settled before its last epoch ends, and nobody looks for an open epoch (H1).
         let after_open = turn.view(&self.known).epoch().saturating_add(1);
@@ -241,6 +244,7 @@ impl Node {
         }
         let started_ms = welcome.clock_ms.saturating_sub(turn.view(&self.known).up_ms());
         self.known.recovery.greeting.on_answer(&from, &welcome.forgotten, started_ms)?;
+        self.known.recovery.greeting.note_run(&from, welcome.has_run_since);
         match welcome.more_from {
             Some(from_epoch) if from_epoch > turn.view(&self.known).last_epoch_to_hear_of() => {
                 self.known.recovery.greeting.put_off(from, from_epoch)

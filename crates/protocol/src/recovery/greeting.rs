@@ -39,6 +39,8 @@ struct Exchange {
     late_answer: Option<Forgotten>,
     /// When this node started, by the peer's clock.
     started_ms: Option<u64>,
+    /// The first epoch that began after the peer had started.
+    has_run_since: Option<Epoch>,
     /// The nonce of its own last greeting.
     greeted_with: Option<u64>,
 }
@@ -110,6 +112,15 @@ impl Greeting {
     pub(super) fn count_remembering(&self, members: &[Arc<Member>], epoch: Epoch) -> usize {
         let peers = members.iter().filter_map(|it| self.peers.get(&it.key));
         peers.filter(|peer| peer.is_heard && !peer.forgotten.has_any_of(Span::one(epoch))).count()
+    }
+
+    pub fn note_run(&mut self, from: &NodeKey, since: Option<Epoch>) {
+        self.peers.entry(*from).and_modify(|peer| peer.has_run_since = since);
+    }
+
+    /// Whether the peer has run without a restart since before this epoch.
+    pub(super) fn has_run_through(&self, peer: &NodeKey, epoch: Epoch) -> bool {
+        self.peers.get(peer).and_then(|it| it.has_run_since).is_some_and(|since| since <= epoch)
     }
 
     /// What the peer had forgotten when it answered a late greeting. `None` until it has.

@@ -4,7 +4,9 @@
 //! has restarted, it votes on any slot from before its start only once it has heard those who would
 //! know the outcome. No wait stands in for their answers. On later epochs it needs only the rosters.
 
-use basin_reading::Epoch;
+use std::sync::Arc;
+
+use basin_reading::{Epoch, Member};
 
 use super::{Recovery, Situation, Standing, Told};
 use crate::consensus::Span;
@@ -60,7 +62,7 @@ impl Recovery {
 
     /// The first epoch that the node cannot have voted on before it started, if its clock was then
     /// less than a period ahead, and from which on it has lost no outcome since.
-    pub(super) fn first_own_epoch(&self, at: Situation) -> Epoch {
+    pub fn first_own_epoch(&self, at: Situation) -> Epoch {
         let schedule = at.rosters.schedule();
         let first = schedule.epoch_at((at.started_ms() + schedule.period_ms).saturating_sub(1)) + 1;
         first.max(self.damage.before)
@@ -96,15 +98,35 @@ impl Recovery {
 
     /// For each set of holders that could have signed the epoch, so many have answered and kept their
     /// disks that the rest could not have signed it, or so many have answered that an honest signer did.
+    ///
+    /// A station that the authority has removed may never answer. It is not waited for where
+    /// witnesses that have not restarted can speak for the epoch.
     pub(super) fn has_heard_the_signers(&self, at: Situation, epoch: Epoch) -> bool {
         let roster: &KnownRoster = at.rosters.at(epoch);
         let mut sets = at.holders().filter(|it| it.generation < roster.generation).chain([roster]);
-        let heard = |it: &KnownRoster| self.greeting.count(&it.stations, Told::ThePast);
+        let in_force = at.rosters.in_force(at.now.unix_ms);
+        let is_witnessed = at.up_ms() >= at.two_periods_ms() && self.is_witnessed(roster, epoch);
+        let count = |set: &KnownRoster, answers_of: &dyn Fn(&[Arc<Member>]) -> usize| {
+            let mut awaited = set.stations.clone();
+            awaited.retain(|it| !is_witnessed || in_force.station_seat(&it.key).is_some());
+            answers_of(&awaited) + set.stations.len() - awaited.len()
+        };
+        let heard = |it: &KnownRoster| count(it, &|it| self.greeting.count(it, Told::ThePast));
         sets.clone().any(|it| heard(it) >= it.quorum().honest_alone())
             && sets.all(|it| {
-                self.greeting.count_remembering(&it.stations, epoch) >= it.quorum().one_honest()
+                count(it, &|it| self.greeting.count_remembering(it, epoch))
+                    >= it.quorum().one_honest()
                     || heard(it) >= it.quorum().honest_majority()
             })
+    }
+
+    /// Whether every quorum of the epoch's witnesses includes one that has run since before it, and has
+    /// told all that it holds. If there was a permit, only a liar among those can have hidden its lock.
+    fn is_witnessed(&self, roster: &KnownRoster, epoch: Epoch) -> bool {
+        let mut running = roster.witnesses.clone();
+        running.retain(|it| self.greeting.has_run_through(&it.key, epoch));
+        let others = roster.witnesses.len() - self.greeting.count_remembering(&running, epoch);
+        others < roster.witness_quorum().settling()
     }
 
     fn has_heard_a_quorum(&self, roster: &KnownRoster, told: Told) -> bool {

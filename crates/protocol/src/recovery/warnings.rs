@@ -46,9 +46,14 @@ impl Recovery {
         let last = self.first_own_epoch(at).min(first.saturating_add(Page::EPOCHS)) - 1;
         let epoch = at.open_spans(Span { first, last }).last()?.first;
         (at.is_seated(at.rosters.at(epoch)) && !self.has_heard_the_signers(at, epoch)).then(|| {
+            let is_older = |it: &KnownRoster| it.generation < at.rosters.at(epoch).generation;
+            let retire = match at.holders().any(is_older) {
+                true => "The holders of old shares count too, until `basin retire` erases those. ",
+                false => "",
+            };
             format!(
                 "this witness has restarted, and too few stations that remember epoch {epoch} have \
-                 answered it. {WAY_OUT}"
+                 answered it. {retire}{WAY_OUT}"
             )
         })
     }
