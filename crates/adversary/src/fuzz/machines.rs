@@ -284,7 +284,14 @@ impl Life {
         let has_saved = self.hear(*from, &message).has_saved;
         if let Some(reaction) = to_forgery {
             assert!(!reaction.has_saved, "it saved a forgery of {message:?}");
-            assert!(!has_saved || reaction.blamed.contains(from), "no blame for {message:?}");
+            let is_blamed = reaction.blamed.contains(from);
+            // This is signed over the newest recovery, and an honest peer may know of another.
+            if matches!(&message, Message::Log(log::Message::Post(it)) if matches!(**it, Post::Wiped(_)))
+            {
+                assert!(!has_saved || !is_blamed, "blame for {message:?}");
+            } else {
+                assert!(!has_saved || is_blamed, "no blame for {message:?}");
+            }
         }
         Some(())
     }
