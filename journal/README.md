@@ -205,6 +205,138 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [188](bug-188-keyless-relay-lifts-a-warning.md) | A reload lifted a flood warning if the relay had lost the key | Fixed |
 | [189](bug-189-held-glitch.md) | One glitch of a gauge that measures seldom got it flagged | [Fixed](scoring-by-medians.md) |
 
+## The features around the agreement
+
+Each entry says what was fixed, and what is left.
+
+| Entry | About |
+|---|---|
+| [contradictions-settled](contradictions-settled.md) | The documents' 35 contradictions |
+| [limits-checked](limits-checked.md) | The arguments that a case cannot be fixed, checked |
+| [scales](scales.md) | Keeping every level on a known scale |
+| [wrong-answers-that-stay](wrong-answers-that-stay.md) | The wrong answers that stay, and why |
+| [190](bug-190-a-lie-never-sampled.md) | The test of a witness that lies about the present failed by chance |
+| [191](bug-191-rows-that-vanished.md) | Rows of a CSV file vanished |
+| [192](bug-192-several-readers-of-numbers.md) | Ordinary numbers were refused, and rounded ones taken |
+| [193](bug-193-a-parity-error-dropped-a-digit.md) | A parity error dropped a digit |
+| [194](bug-194-sdi12-one-answer-behind.md) | SDI-12 answers were one behind |
+| [195](bug-195-a-sensor-that-wakes-slowly.md) | A sensor that wakes slowly was never read |
+| [196](bug-196-a-loggers-trace.md) | A logger's trace was misread |
+| [197](bug-197-gauge-commands.md) | Commands outlived their station, or gave no level |
+| [198](bug-198-rtu-stray-and-late.md) | RTU: a stray byte hid the answer, and a late one was taken |
+| [199](bug-199-levels-invented-in-an-outage.md) | Others' outages got sound gauges flagged |
+| [200](bug-200-old-scale-signed.md) | Stations that missed a calibration got the old scale signed |
+| [201](bug-201-calibration-settled-late.md) | A calibration that was settled after its date had readings on the old scale |
+| [202](bug-202-tables-of-the-old-datum.md) | A new datum left old tables in force |
+| [203](bug-203-fit-without-witnesses.md) | A fit that reached no witness took levels for stages |
+| [204](bug-204-fit-takes-rounded-times.md) | The fit took times that a spreadsheet had rounded |
+| [205](bug-205-remounted-gauge.md) | A remounted gauge's table was bent in the wrong place |
+| [206](bug-206-zero-taken-for-granted.md) | A reference without a table moved the reach to its own zero |
+| [207](bug-207-dam-ignores-the-datum.md) | A dam's level jumped by 100 m at quality 1 |
+| [208](bug-208-reading-before-its-roster.md) | A relay judged a reading by the stages of the old datum |
+| [209](bug-209-no-alerts-after-a-calibration.md) | A calibration silenced flood alerts until somebody converted the stages |
+| [210](bug-210-trend-across-two-datums.md) | A trend and an EDR series mixed two datums |
+| [211](bug-211-recovery-undoes-a-calibration.md) | A recovery undid a calibration in silence |
+| [212](bug-212-lapsed-calibration.md) | A calibration that lapsed stopped the reach until the next page |
+| [213](bug-213-vouchers-broke-earlier-dams.md) | Vouchers that named the datum broke earlier dams, and left reports unproved |
+| [240](bug-240-flood-reports-deleted.md) | A calibration deleted the reports of earlier floods |
+| [241](bug-241-reports-not-copied.md) | A relay did not copy reports that its peer had |
+| [242](bug-242-old-vouchers-lost.md) | A relay served reports with a false voucher, or none |
+| [243](bug-243-served-reports-lost.md) | A stop lost reports that had been served |
+| [244](bug-244-bad-sector-crash-loop.md) | One bad sector stopped a node at every start |
+| [245](bug-245-partial-backup-was-sound.md) | A backup that lacked most of the history was called sound |
+| [246](bug-246-init-replaced-files.md) | `basin init` replaced the operator's files |
+| [247](bug-247-a-second-store.md) | Emptied data directories lost the key, and the spare copies failed in silence |
+| [248](bug-248-station-served-before-sync.md) | A power cut took a reading that a station had served |
+| [249](bug-249-one-reach-stopped-all.md) | One reach's disk stopped a witness's other reaches |
+| [250](bug-250-history-claimed-unread.md) | A witness vouched for history that it had lost |
+| [251](bug-251-history-limit-broken.md) | `keep_history` neither bounded nor freed a station's disk |
+| [252](bug-252-more-flood-reports-deleted.md) | Three more ways to lose a flood's reports |
+| [253](bug-253-reports-missing-in-silence.md) | Reports were missing, and nothing said so |
+| [254](bug-254-restored-history-without-its-key.md) | A restored history could not be exported |
+| [255](bug-255-witness-done-without-history.md) | A witness without history looked done |
+| [256](bug-256-backup-dropped-charter-signature.md) | The authority's backup dropped each charter's signature |
+| [290](bug-290-dam-misled-by-two-witnesses.md) | Two witnesses made a running dam take an old level for good |
+| [291](bug-291-proposals-under-a-page-taken-back.md) | A page that a recovery took back allowed a second reading |
+| [292](bug-292-wait-ends-with-mail-unread.md) | A station's wait could end with the warning unread |
+| [293](bug-293-turns-overflow.md) | A permit for the last possible epoch crashed a witness |
+| [294](bug-294-second-encoding-of-an-amendment.md) | An amendment had a second encoding |
+| [295](bug-295-readings-out-of-order.md) | Lost precommits put readings out of order |
+| [296](bug-296-two-slow-radios.md) | Two slow radios let 14 liars move a level |
+| [297](bug-297-flagged-gauges-help-lies.md) | Flagged gauges pushed the median onto a lie |
+| [299](bug-299-hidden-lock-on-an-enactment.md) | One lying witness had a lapsed order enacted, from a past date |
+| [300](bug-300-false-record-outlives-the-truth.md) | A record by former witnesses' keys stopped a station for good |
+| [301](bug-301-reinstalled-without-the-pin.md) | A witness that was reinstalled without its pinned key voted as a founder |
+| [302](bug-302-forged-branch-in-evidence.md) | A forged branch could win a recovery's evidence |
+| [303](bug-303-wiped-word-replayed.md) | A station's word of wiped shares could be replayed after a recovery |
+| [304](bug-304-sizes-taken-without-a-warning.md) | `init` took sizes at which liars delay or block epochs, without its warning |
+| [330](bug-330-a-lie-ended-a-round-early.md) | A lie about the present turned a 404 into a 503 |
+| [331](bug-331-streams-followed-two-fast-clocks.md) | Streams ran into the future beside two fast clocks |
+| [332](bug-332-latest-cached-by-a-slow-clock.md) | A slow wall clock let caches keep `latest` too long |
+| [333](bug-333-a-stalled-log.md) | A stalled log froze alerts, dams, witnesses and stations |
+| [334](bug-334-cache-hid-an-unopened-reach.md) | The cache hid the flood of a reach that the first relay could not open |
+| [335](bug-335-cache-stored-nothing.md) | The cache stored nothing while it passed over a relay |
+| [336](bug-336-cache-preferred-a-refusal.md) | The cache preferred a relay that had not caught up |
+| [337](bug-337-two-signatures-two-alerts.md) | Two signatures of one reading gave two alerts |
+| [338](bug-338-silent-reach-repeats-a-stage.md) | New settings repeated the old stage of a silent reach |
+| [339](bug-339-alerts-by-the-wall-clock.md) | A relay's wall clock let a warning expire, or dated it in the future |
+| [340](bug-340-new-settings-lowered-a-warning.md) | A mistyped stage at one relay ended a real warning |
+| [341](bug-341-lacking-epochs-as-no-reading.md) | Stepped history and EDR showed no reading where the relay only lacked one |
+| [342](bug-342-python-stream-lost-readings.md) | The Python client's stream dropped, withheld or replayed readings |
+| [343](bug-343-python-one-bad-source.md) | One bad source hung or crashed the Python client |
+| [344](bug-344-reload-forgot-a-warning.md) | A reload forgot a warning that could not be saved |
+| [345](bug-345-wrong-pin-hid-a-flood.md) | A wrong pinned key hid a flood behind the cache |
+| [346](bug-346-verify-passed-forgeries.md) | `verify` passed forged rows, and failed genuine files |
+| [347](bug-347-warnings-that-outlived-their-messages.md) | Three more alerts were false |
+| [348](bug-348-pages-showed-old-news.md) | The residents' pages showed old news as the present |
+| [349](bug-349-crowds-within-the-limits.md) | Crowds within the limits killed a relay, or shut its routes |
+| [350](bug-350-watch-hung-on-one-relay.md) | One lying relay hung `basin watch` |
+| [351](bug-351-own-warning-outlasted-its-flood.md) | A relay's own warning outlasted its flood after a failover |
+| [352](bug-352-fleet-page-guessed.md) | The fleet page showed states that it could not know |
+| [380](bug-380-an-altered-charter-was-obeyed.md) | An altered charter was obeyed |
+| [381](bug-381-a-cancellation-that-cancelled-nothing.md) | A cancellation that cancelled nothing returned 0 |
+| [382](bug-382-an-erasure-that-never-happened.md) | "the erasure is settled", with nothing erased |
+| [383](bug-383-a-later-plan-cancelled-an-eviction.md) | A later plan cancelled an eviction without a word |
+| [384](bug-384-a-new-key-dropped-a-retire.md) | A new authority's key dropped its list's `retire` |
+| [385](bug-385-a-failed-command-stayed-live.md) | A command that had failed stayed live for days |
+| [386](bug-386-a-counter-order-was-called-done.md) | A row that took a step back was called done |
+| [387](bug-387-two-new-witnesses-in-one-list.md) | No list could bring in two witnesses |
+| [388](bug-388-a-forgotten-list-number.md) | A damaged list number counted as 0 |
+| [389](bug-389-enrol-handed-out-the-old-key.md) | `enrol` handed out the key of an earlier charter |
+| [390](bug-390-a-second-join-did-nothing.md) | A second `join` did nothing for a waiting station |
+| [391](bug-391-the-waiting-list-grew-too-long.md) | One address made the waiting list unreadable |
+| [392](bug-392-advice-that-misled.md) | A huge tolerance passed, and a needless `retire` was advised |
+| [393](bug-393-a-recovery-started-or-moved-witnesses.md) | A recovery moved a witness too soon, and had lost ones started |
+| [394](bug-394-a-witness-with-a-wrong-clock-counted.md) | A witness with a wrong clock counted as up, and was seated |
+| [395](bug-395-a-clock-that-was-once-wrong.md) | A newcomer whose clock was once wrong stopped the reach |
+| [396](bug-396-two-moves-stopped-the-reach.md) | A second witness was moved before the first had arrived |
+| [397](bug-397-may-restart-counted-too-much.md) | `may-restart` counted witnesses that could not work together |
+| [398](bug-398-fleet-said-too-little.md) | `fleet` and an alert misjudged small things |
+| [399](bug-399-founders-left-on-the-old-wire-format.md) | Waiting founders never changed their wire format |
+| [400](bug-400-small-slips-of-join-and-set.md) | `join` and `set` let slips through |
+| [401](bug-401-status-and-check-returned-0.md) | `status` and `check` returned 0 for what does not work |
+| [402](bug-402-taking-orders-back-had-gaps.md) | Taking orders back had gaps |
+| [403](bug-403-send-told-of-the-wrong-roster.md) | `order send` told of the wrong roster |
+| [404](bug-404-may-restart-in-a-steep-flood.md) | `may-restart` let a station go in a steep flood |
+| [405](bug-405-a-replaced-key-passed.md) | A replaced authority's key passed, and the new one was refused |
+| [406](bug-406-a-node-started-on-anothers-identity.md) | A witness started on another's identity |
+| [407](bug-407-a-leaver-kept-its-identity.md) | A leaver kept its identity, on disk or in memory |
+| [408](bug-408-restore-converted-the-data.md) | `backup restore` converted the data of a node on the old program |
+| [440](bug-440-a-dams-disk.md) | A stalled disk froze a dam, and a moved directory lost its alarm |
+| [441](bug-441-epochs-after-the-last-survey.md) | The ledger called epochs lost that nobody had asked for |
+| [442](bug-442-tests-that-could-skip-or-clash.md) | Tests could skip in CI, or fail by chance |
+| [443](bug-443-a-dials-wait-outlasted-the-fault.md) | Stations stayed away for 32 s after a fault |
+| [444](bug-444-deaf-after-a-failed-lookup.md) | A witness was deaf after a failed lookup of its own name |
+| [445](bug-445-answers-from-another-address.md) | A witness answered from another address than was dialled |
+| [446](bug-446-a-source-filled-a-dams-memory.md) | One source filled a dam's memory |
+| [447](bug-447-faults-of-the-fixes-to-gauges.md) | The fixes to gauges and files broke what had worked |
+| [460](bug-460-a-link-stayed-full.md) | After a cut of 15 s, a witness's link stayed full |
+| [461](bug-461-a-newcomer-missed-a-roster.md) | A newcomer that missed one roster was never seated |
+| [462](bug-462-old-holders-stopped-the-pages.md) | After many swaps beside a dead station, a restart of two witnesses stopped the pages |
+| [463](bug-463-old-proofs-held-up-new-readings.md) | The proofs of a long outage held up new readings, and each start |
+| [464](bug-464-a-witness-passed-on-past-keys.md) | A lying witness could pass on past keys without limit |
+| [465](bug-465-pages-waited-behind-an-outage.md) | After a recovery from a long outage, pages waited for a search through it |
+
 ## Bytes, CPU and scale
 
 | Entry | About | Now |
