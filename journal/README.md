@@ -211,6 +211,7 @@ Each entry says what was fixed, and what is left.
 
 | Entry | About |
 |---|---|
+| [changed-tests-checked](changed-tests-checked.md) | The tests that changed with the fixes, checked |
 | [contradictions-settled](contradictions-settled.md) | The documents' 35 contradictions |
 | [limits-checked](limits-checked.md) | The arguments that a case cannot be fixed, checked |
 | [scales](scales.md) | Keeping every level on a known scale |

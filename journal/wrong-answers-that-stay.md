@@ -11,7 +11,7 @@ A test of each demands the right behaviour and is expected to fail, unless its e
 
 **`ordeal-mixed` is that case.** With seed 9107, four readings were out of range, all within the tolerance. All four fell in the fifth swap's partition, which lasts 29 s, splits the honest stations in halves, and leaves the liars in touch with both.
 The side with a quorum of witnesses holds 14 lies and 8 honest reports. The same 22 reports could be 16 honest ones and 6 lies, beside 8 silent liars, and then a reading is owed.
-Nor can the rule take the smaller camp, which may be 8 liars beside 8 dead stations. So that one demand of the scenario is expected to fail, and every other must still pass. The scenario prints that failure, but does not demand it, since it depends on the liars' draw.
+Nor can the rule take the smaller camp, which may be 8 liars beside 8 dead stations. So that one demand of the scenario is expected to fail, and every other must still pass. It depends on the liars' draw, and the audit does not excuse it, so the scenario can fail.
 
 **Silent liars in a steep flood.** Sixteen reports may all be honest, or only the lowest two, or only the highest two. If those pairs are over twice the tolerance apart, no level is near both.
 Between once and twice a level in the middle would do, but it would not be the median, and so could be wrong where honest reports outnumber the lies. That miss is a choice.

@@ -56,8 +56,6 @@ class Scenario:
     link: Link | None = None
     is_always_in_range: bool = False
     """Whether every level must be in the honest range, even past the limit of faults."""
-    is_known_out_of_range: bool = False
-    """Whether that demand is expected to fail where lies outnumber the honest reports."""
     is_behind_nat: bool = False
     ends_healed: bool = True
     """Whether the reach is left with what it needs to sign."""
@@ -284,7 +282,6 @@ def _ordeals() -> list[Scenario]:
             f"ordeal-{name}",
             partial(ordeal.ordeal, hits_leading_witness=name in aimed_at_leaders),
             replace(plan, phase_ms=200 * index),
-            is_known_out_of_range=name == "mixed",
         )
         for index, (name, plan) in enumerate((plans | aimed_at_leaders).items())
     ]

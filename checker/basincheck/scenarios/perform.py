@@ -61,7 +61,7 @@ def perform(scenario: Scenario, directory: Path, seed: int, binaries: Path) -> l
     verdict = judge(read_history(history.path), basin.cluster, plan.tolerance_mm)
     print(verdict.report())
     if scenario.ends_healed:
-        problems += _audit(stage, verdict, end, scenario)
+        problems += _audit(stage, verdict, end, scenario.is_always_in_range)
     return [
         *problems,
         *stage.lapses,
@@ -108,7 +108,7 @@ def _shortfalls(scenario: Scenario, stage: Stage, verdict: Verdict) -> Iterator[
                     yield f"not within {expected.within_ms} ms: {first}"
 
 
-def _audit(stage: Stage, verdict: Verdict, end: int, scenario: Scenario) -> Iterator[str]:
+def _audit(stage: Stage, verdict: Verdict, end: int, is_always_in_range: bool) -> Iterator[str]:
     """Past the limit, many liars can move a level. The first judge bounds that."""
     reach, evidence = stage.reach, verdict.evidence
     signed = sum(epoch < end for of, epoch in evidence.signed if of == reach)
@@ -118,13 +118,9 @@ def _audit(stage: Stage, verdict: Verdict, end: int, scenario: Scenario) -> Iter
     asked = {server.name for server in stage.basin.cluster.servers()} - leavers
     servers = [name for name in stage.honest() + stage.relays() if name in asked]
     for kind, epochs in ledger.audit(evidence, reach, servers, end).items():
-        if kind == ledger.OUT_OF_RANGE:
+        if kind == ledger.OUT_OF_RANGE and not is_always_in_range:
             situation = partial(verdict.conditions.situation, reach)
-            owed = [epoch for epoch in epochs if situation(epoch).allowed_error_mm == 0]
-            if scenario.is_known_out_of_range:
-                print(f"EXPECTED FAILURE, {kind}: {[it for it in epochs if it not in owed]}")
-            if scenario.is_known_out_of_range or not scenario.is_always_in_range:
-                epochs = owed
+            epochs = [epoch for epoch in epochs if situation(epoch).allowed_error_mm == 0]
         print(f"{kind}: {len(epochs)}")
         if epochs:
             yield f"{kind}: {epochs}"
