@@ -13,7 +13,7 @@ use crate::wire::Message;
 impl Node {
     /// B1, R4: a station's peers are the present and coming witnesses. A witness's are those, the
     /// previous witnesses, the present and coming stations, and the holders of unerased sharings.
-    fn due_peers(&self) -> BTreeMap<NodeKey, Peer> {
+    pub(super) fn due_peers(&self) -> BTreeMap<NodeKey, Peer> {
         let Knowledge { me, rosters, log, .. } = &self.known;
         let lately = rosters.lately_in_force(self.now_ms).generation;
         let holders = log.state().sharings.first().map_or(lately, |oldest| oldest.generation);

@@ -1,7 +1,7 @@
 //! Every message fits (B2): in the largest reach that a charter allows, with the longest names, and with
 //! everybody's signature wherever a liar can add one. Nothing here is checked, so no signature is genuine.
 
-use basin_reading::{Grade, Score, Scorecard, Signature, SignedPage};
+use basin_reading::{Grade, Member, Page, Score, Scorecard, Signature, SignedPage};
 
 use super::tests::{hear, start, start_on};
 use super::*;
@@ -15,6 +15,7 @@ use crate::machine::{Label, Saved};
 use crate::orders::List;
 use crate::roster::{Basis, Change, MAX_STATIONS, MAX_WITNESSES, Outline, Seal, Warrant};
 use crate::seats::Seat;
+use crate::signing::Topic;
 use crate::signing::{Attempt, Call};
 use crate::statement::{Digest, Signatures, Signed};
 use crate::verdict::Verdict;

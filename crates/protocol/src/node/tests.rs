@@ -8,6 +8,7 @@ use super::*;
 use crate::consensus::Span;
 use crate::durability::Needs;
 use crate::fixture::{Reach, amend, entropy, witness};
+use crate::history::Learned;
 use crate::machine::{Damage, Label};
 use crate::roster::Change;
 use crate::wire::Hello;
