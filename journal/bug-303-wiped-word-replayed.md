@@ -9,3 +9,5 @@
 **Fix.** After a recovery it is signed over the hash of the recovery's roster. A node drops saved words that are not, and the stations give theirs again.
 
 **Tests.** `o6_a_word_of_wiped_shares_from_before_a_recovery_does_not_count_after_it`.
+
+**Cost.** A word that does not verify is dropped, and its sender is no longer blamed, since an honest peer may know of another recovery. So a liar can have such signatures checked at the price of an honest message.

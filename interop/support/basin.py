@@ -4,7 +4,9 @@ import contextlib
 import json
 import time
 from collections.abc import Iterator
+from http import HTTPStatus
 from pathlib import Path
+from urllib.error import HTTPError
 
 from basincheck.reading import Reach
 from basincheck.rig import sandbox
@@ -49,10 +51,17 @@ class SmallBasin(Basin):
 
     def roster(self, server: str) -> dict:
         """The first that this server gives. Until it is sure of the present, it may give none."""
-        asked = time.monotonic()
-        roster = wait_for("a roster", lambda: get_json(self.url("/v1/reaches/r01/roster", server)))
         # Two epochs, and the 1.5 s for which a server asks the witnesses.
-        assert time.monotonic() - asked < 2 * self.plan.period_ms / 1000 + 1.5
+        deadline = time.monotonic() + 2 * self.plan.period_ms / 1000 + 1.5
+        roster = None
+        while roster is None:
+            try:
+                roster = get_json(self.url("/v1/reaches/r01/roster", server))
+            except HTTPError as refusal:
+                if refusal.code != HTTPStatus.SERVICE_UNAVAILABLE:
+                    raise
+                time.sleep(0.05)
+            assert time.monotonic() < deadline
         return roster
 
     def first_reading(self, reach: str) -> dict:
@@ -72,6 +81,9 @@ def small_basin(directory: Path, **changes) -> Iterator[SmallBasin]:
     """Provisioned, but not yet up."""
     with sandbox.port_block() as base_port:
         small = {"reaches": 1, "stations": 3, "witnesses": 1, "relays": 1, "period_ms": 1500}
+        if changes.get("witnesses") == 4:
+            # The shortest period in which four witnesses bear a fault.
+            small["period_ms"] = 1650
         plan = Plan(**small | changes, base_port=base_port)
         with SmallBasin(directory / "basin", plan) as basin:
             basin.command("init", *plan.init_options())

@@ -14,6 +14,7 @@ from . import runner
 from .catalogue import FULL, SCENARIOS, TIERS, Scenario
 
 CORES_PER_JOB = 4
+PASSED, EXPECTED, FAILED = "passed", "XFAILED", "FAILED"
 
 
 def parse_options() -> argparse.Namespace:
@@ -43,21 +44,22 @@ def choose(patterns: list[str]) -> list[Scenario]:
     ]
 
 
-def attempt(scenario: Scenario, seed: int, root: Path, options: argparse.Namespace) -> bool:
+def attempt(scenario: Scenario, seed: int, root: Path, options: argparse.Namespace) -> str:
     title = f"{scenario.name} --seed {seed}"
     if reason := runner.unmet_need(scenario):
         print(f"NOT RUN {title}: {reason}", flush=True)
-        return False
+        return FAILED
     directory = root / f"{scenario.name}-{seed}"
     directory.mkdir(parents=True)
     result = runner.run(scenario, directory, seed, options.bin)
     if not result.passed:
-        print(f"FAILED  {title}, evidence in {directory}\n{result.output}", flush=True)
-        return False
+        verdict = EXPECTED if result.failed_as_expected else FAILED
+        print(f"{verdict:<8}{title}, evidence in {directory}\n{result.output}", flush=True)
+        return verdict
     print(f"passed  {title} in {result.seconds:.0f} s", flush=True)
     if not options.keep:
         shutil.rmtree(directory)
-    return True
+    return PASSED
 
 
 def main() -> int:
@@ -71,13 +73,14 @@ def main() -> int:
     runs = [(scenario, seed) for seed in seeds for scenario in scenarios]
     with ThreadPoolExecutor(options.jobs) as pool:
         shared = [run for run in runs if run[0].tier != FULL]
-        passed = list(pool.map(lambda run: attempt(*run, root, options), shared))
+        verdicts = list(pool.map(lambda run: attempt(*run, root, options), shared))
     # A full basin needs the whole machine.
-    passed += [attempt(*run, root, options) for run in runs if run[0].tier == FULL]
-    print(f"{sum(passed)} of {len(passed)} passed")
-    if all(passed) and not options.keep:
+    verdicts += [attempt(*run, root, options) for run in runs if run[0].tier == FULL]
+    passed, expected = verdicts.count(PASSED), verdicts.count(EXPECTED)
+    print(f"{passed} of {len(verdicts)} passed, and {expected} failed only by a known issue")
+    if passed == len(verdicts) and not options.keep:
         root.rmdir()
-    return int(not all(passed))
+    return int(FAILED in verdicts)
 
 
 if __name__ == "__main__":

@@ -74,8 +74,13 @@ class Ordeal:
         self._reboot(self._stage.running())
         self._order(fifth, at_s=454, then_wait_s=5)
         honest = self._founders + [w for w in self._witnesses if not self._stage.process(w).liar]
+        epoch_at = self._stage.reach.epoch_at
+        began = epoch_at(now_ms())
         with self._cut(honest[::2], honest[1::2]):
             time.sleep(PARTITION_S)
+        # Neither side has a quorum of witnesses, unless a liar is on both.
+        if self._stage.lying_witnesses():
+            self._stage.outnumbered = range(began, epoch_at(now_ms()) + 1)
 
     def two_swaps_without_shares(self) -> None:
         """Two honest stations go down 55 s into the fifth swap, and sleep through the sixth."""

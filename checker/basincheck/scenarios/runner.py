@@ -16,9 +16,17 @@ PACKAGE_PARENT = Path(__file__).resolve().parents[2]
 
 @dataclass(frozen=True)
 class Result:
-    passed: bool
+    status: int
     seconds: float
     output: str
+
+    @property
+    def passed(self) -> bool:
+        return self.status == 0
+
+    @property
+    def failed_as_expected(self) -> bool:
+        return self.status == perform.FAILED_AS_EXPECTED
 
 
 def unmet_need(scenario: Scenario) -> str | None:
@@ -42,4 +50,4 @@ def run(scenario: Scenario, directory: Path, seed: int, binaries: Path) -> Resul
             stderr=output,
         )
         output.seek(0)
-        return Result(done.returncode == 0, time.monotonic() - began_s, output.read())
+        return Result(done.returncode, time.monotonic() - began_s, output.read())

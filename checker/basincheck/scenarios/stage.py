@@ -57,6 +57,8 @@ class Stage:
         self.expectations: list[Expectation] = []
         self.lapses: list[str] = []
         """Failures after which the script went on."""
+        self.outnumbered: range = range(0)
+        """The epochs of a partition that leaves each side more lies than honest reports."""
         self._swept_ms = 0.0
         self._history = history
         self._recorder = recorder

@@ -134,7 +134,7 @@ impl Rig {
         eventually("an answer", || self.ask(name, path)).0
     }
 
-    fn ask(&self, name: &str, path: &str) -> Option<(u16, String)> {
+    pub fn ask(&self, name: &str, path: &str) -> Option<(u16, String)> {
         ask(&self.process(name).http, path)
     }
 

@@ -29,7 +29,10 @@ fn told(rig: &Rig, arguments: &str) -> String {
 /// The first that this server gives. Until it is sure of the present, it may give none.
 pub fn roster(rig: &Rig, server: &str) -> Value {
     // Each refusal takes the 1.5 s for which the server asks the witnesses.
-    (0..3).find_map(|_| rig.get_json(server, "/v1/reaches/r01/roster")).unwrap()
+    let mut answers = (0..3).map(|_| rig.ask(server, "/v1/reaches/r01/roster").unwrap());
+    let (status, body) = answers.find(|(status, _)| *status != 503).unwrap();
+    assert_eq!(status, 200, "{body}");
+    serde_json::from_str(&body).unwrap()
 }
 
 fn keys(rig: &Rig, station: &str) -> Option<Value> {

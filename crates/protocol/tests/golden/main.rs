@@ -11,6 +11,8 @@ use basin_protocol::roster::Amendment;
 use basin_protocol::saved::{KINDS, check, kind_of};
 use basin_protocol::statement::{decode, encode};
 use basin_protocol::wire::{Message, VERSIONS};
+use rand_chacha::ChaCha20Rng;
+use rand_core::{RngCore, SeedableRng};
 
 /// Each line has a version, a name and the bytes in hexadecimal.
 fn samples(text: &str) -> impl Iterator<Item = (&str, &str, Vec<u8>)> {
@@ -82,15 +84,46 @@ fn the_messages_of_each_spoken_version_are_read_and_written_as_they_were() {
     assert_eq!(versions, (VERSIONS.0..=VERSIONS.1).map(|it| format!("wire-{it}")).collect());
 }
 
+/// The names of a message's variant, and of the variant or type inside it.
+fn kind(outline: &str) -> String {
+    Vec::from_iter(outline.split('.').take(2)).join(".")
+}
+
+/// A message of each kind, as random small bytes decode. The recorded reaches do not send them all.
+fn invented() -> BTreeMap<String, Message> {
+    let mut rng = ChaCha20Rng::seed_from_u64(0);
+    let mut found = BTreeMap::new();
+    for tags in (0..32 * 32 * 16).map(|it: u32| [(it % 32) as u8, (it / 32 % 32) as u8]) {
+        let rest = (0..1500).map(|_| [0, 0, 1, 2][rng.next_u32() as usize % 4]);
+        let bytes = Vec::from_iter(tags.into_iter().chain(rest));
+        if let Ok((message, _)) = postcard::take_from_bytes::<Message>(&bytes) {
+            found.entry(kind(&outline(&message))).or_insert(message);
+        }
+    }
+    found
+}
+
+#[test]
+fn every_kind_of_message_has_a_sample() {
+    let sampled = BTreeSet::from_iter(samples(include_str!("messages.txt")).map(|it| kind(it.1)));
+    let lacking = invented().into_iter().filter(|(kind, _)| !sampled.contains(kind));
+    let lines = String::from_iter(lacking.map(|(_, message)| line(&message)));
+    assert!(lines.is_empty(), "add to messages.txt:\n{lines}");
+}
+
+fn line(message: &Message) -> String {
+    format!("wire-{} {} {}\n", VERSIONS.1, outline(message), hex::encode(message.encode()))
+}
+
 #[test]
 #[ignore = "rewrites messages.txt, for scripts/golden-messages"]
 fn renew_the_messages() {
     let seeds = fs::read_dir(env::var("WIRE_SEEDS").unwrap()).unwrap();
     let mut seeds = Vec::from_iter(seeds.map(|it| fs::read(it.unwrap().path()).unwrap()));
     seeds.sort_by_key(|bytes| (bytes.len(), bytes.clone()));
-    let named = seeds.iter().rev().filter_map(|it| Some((outline(&Message::decode(it).ok()?), it)));
-    let shortest = BTreeMap::from_iter(named);
-    assert!(!shortest.is_empty());
-    let line = |(name, bytes)| format!("wire-{} {name} {}\n", VERSIONS.1, hex::encode(bytes));
-    fs::write("tests/golden/messages.txt", String::from_iter(shortest.iter().map(line))).unwrap();
+    let recorded = seeds.iter().rev().filter_map(|it| Message::decode(it).ok());
+    let all = invented().into_values().chain(recorded);
+    let shortest = BTreeMap::from_iter(all.map(|it| (outline(&it), it)));
+    assert!(!seeds.is_empty());
+    fs::write("tests/golden/messages.txt", String::from_iter(shortest.values().map(line))).unwrap();
 }
