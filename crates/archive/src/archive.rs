@@ -20,6 +20,7 @@ use crate::present::Rounds;
 use crate::reports::Reports;
 use crate::retention::Retention;
 use crate::rosters::Chain;
+use crate::scrub::ReadingBack;
 use crate::standing::Standing;
 use crate::store::{Durability, MissedProofs};
 use crate::wire::{MAX_PROOFS_PER_ANSWER, OutcomeJson, PageJson};
@@ -91,6 +92,7 @@ struct Shared {
     status: watch::Sender<Arc<Status>>,
     process_warnings: Mutex<BTreeMap<&'static str, Vec<String>>>,
     retention: Retention,
+    reading_back: Mutex<ReadingBack>,
     standing: Standing,
     rounds: Rounds,
     conflicts: AtomicU64,
@@ -119,6 +121,7 @@ impl Archive {
             status: watch::Sender::default(),
             process_warnings: Mutex::default(),
             retention: Retention::default(),
+            reading_back: Mutex::default(),
             standing: Standing::default(),
             rounds: Rounds::default(),
             conflicts: AtomicU64::new(0),
@@ -474,6 +477,10 @@ impl Archive {
 
     pub(crate) fn page_store(&self) -> &Pages {
         &self.0.pages
+    }
+
+    pub(crate) fn reading_back(&self) -> &Mutex<ReadingBack> {
+        &self.0.reading_back
     }
 
     pub(crate) fn standing(&self) -> &Standing {

@@ -1,15 +1,59 @@
 //! Reading history back from the disk, so that a server claims only what it still holds.
 
-use std::fs;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use basin_reading::{Epoch, Page};
 
-use crate::Archive;
 use crate::store::files::summary_path;
+use crate::{Archive, lock};
+
+/// A reading of the whole history counts for so long after its end.
+const READ_BACK_LASTS: Duration = Duration::from_secs(6 * 3600);
+
+/// The last reading of the whole history.
+#[derive(Default)]
+pub(crate) enum ReadingBack {
+    #[default]
+    Never,
+    UnderWay,
+    Done {
+        occasion: u64,
+        at: Instant,
+    },
+}
 
 impl Archive {
+    /// Whether the whole history has lately been scrubbed for this occasion. If not, that begins.
+    pub fn is_read_back(&self, occasion: u64) -> bool {
+        /// One reach at a time, so that the disk keeps up with the epochs.
+        static TURN: Mutex<()> = Mutex::new(());
+        let (mut state, archive) = (lock(self.reading_back()), self.clone());
+        match *state {
+            ReadingBack::UnderWay => return false,
+            ReadingBack::Done { occasion: last, at }
+                if last == occasion && at.elapsed() < READ_BACK_LASTS =>
+            {
+                return true;
+            }
+            _ => {}
+        }
+        let read = move || {
+            let (_turn, mut last) = (lock(&TURN), Some(Epoch::MAX));
+            while let Some(newest) = last.and_then(|last| archive.newest(0..=last)) {
+                last = archive.scrub(newest);
+            }
+            *lock(archive.reading_back()) = ReadingBack::Done { occasion, at: Instant::now() };
+        };
+        if thread::Builder::new().name("read-back".into()).spawn(read).is_ok() {
+            *state = ReadingBack::UnderWay;
+        }
+        false
+    }
+
     /// Reads one more segment, on a walk from the newest outcome back to the first, which then starts again.
     /// Its place is saved, or a server that is restarted often would never reach its oldest files.
     pub fn scrub_further(&self) -> Option<()> {

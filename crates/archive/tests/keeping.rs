@@ -122,10 +122,17 @@ fn a_file_past_the_limit_names_the_page_that_it_waits_for() {
     assert_eq!(archive.prune(LAST).unwrap(), 1);
 }
 
-/// A witness's removal goes by the others' gaps, and not by a fresh read.
 #[test]
-#[should_panic(expected = "it claims the epoch unread")]
-fn known_issue_damage_that_keeps_a_files_length_and_date_is_a_gap_at_once() {
-    let dir = harmed(rot, SystemTime::UNIX_EPOCH);
-    assert_eq!(open(dir.path()).newest_gap(0..=LAST), Some(OLD), "it claims the epoch unread");
+fn damage_that_keeps_a_files_length_and_date_is_a_gap_before_a_witness_is_removed() {
+    let dir = harmed(|_| {}, SystemTime::UNIX_EPOCH);
+    let archive = open(dir.path());
+    let newest_gap_for = |removal| {
+        while !archive.is_read_back(removal) {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        archive.newest_gap(0..=LAST)
+    };
+    assert_eq!(newest_gap_for(1), None);
+    rot(&File::options().write(true).open(old_file(dir.path())).unwrap());
+    assert_eq!(newest_gap_for(2), Some(OLD));
 }

@@ -47,11 +47,10 @@ impl Running {
     }
 
     /// A process writes its pid file once it serves. Until then, one that `up` has started is known
-    /// by the log that it writes to.
+    /// by the log that it writes to. It may be a second copy, which waits for the first to end.
     pub(crate) fn find_all(layout: &Layout, names: &[String]) -> Vec<Self> {
         let mut found = Vec::from_iter(names.iter().filter_map(|name| Self::find(layout, name)));
-        let others = names.iter().filter(|name| !found.iter().any(|it| it.name == **name));
-        let logs = BTreeMap::from_iter(others.map(|name| (layout.log(name), name)));
+        let logs = BTreeMap::from_iter(names.iter().map(|name| (layout.log(name), name)));
         let pids = fs::read_dir("/proc").into_iter().flatten().flatten();
         let pids = pids.filter_map(|it| Pid::from_raw(it.file_name().to_str()?.parse().ok()?));
         found.extend(pids.filter_map(|pid| {
@@ -61,6 +60,8 @@ impl Running {
             let is_its_log = inode(proc_file(pid, "fd/2"))? == inode(layout.log(name))?;
             if is_its_log { Self::of(&layout.config(name), name, pid) } else { None }
         }));
+        found.sort_by_key(|it| it.pid.as_raw_nonzero());
+        found.dedup_by_key(|it| it.pid);
         found
     }
 
@@ -137,15 +138,23 @@ fn parse_start_of_live(stat: &str) -> Option<u64> {
     if ended { None } else { started_ticks.parse().ok() }
 }
 
-/// Whether the command line has a role followed by this configuration, by whatever path.
+/// Whether the command line has a role followed by this configuration, by whatever path. If the
+/// directory has been renamed since, a file that the process has open beside the configuration shows it.
 fn runs(pid: Pid, config: &Path) -> bool {
     let Ok(command_line) = fs::read(proc_file(pid, "cmdline")) else { return false };
     let is_role = |word: &[u8]| matches!(word, b"station" | b"witness" | b"relay");
     let mut after_role = command_line.split(|&byte| byte == 0).skip_while(|word| !is_role(word));
-    after_role.any(|word| {
+    let has_a_file_there = || {
+        let open = fs::read_dir(proc_file(pid, "fd")).into_iter().flatten().flatten();
+        open.flat_map(|it| fs::read_link(it.path())).any(|it| it.parent() == config.parent())
+    };
+    let names_it = |word| {
         let path = proc_file(pid, "cwd").join(OsStr::from_bytes(word));
         path == config || path.canonicalize().is_ok_and(|path| path == config)
-    })
+    };
+    let is_a_configuration =
+        |word| Path::new(OsStr::from_bytes(word)).file_name() == config.file_name();
+    after_role.any(|word| names_it(word) || (is_a_configuration(word) && has_a_file_there()))
 }
 
 #[cfg(test)]

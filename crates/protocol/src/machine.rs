@@ -314,6 +314,12 @@ pub trait Ledger {
         Damage::default()
     }
 
+    /// Whether it has lately read all of its history from the disk, so that any damage is a gap by now.
+    /// The first question under each roster starts that reading.
+    fn is_read_back(&self, _generation: u64) -> bool {
+        true
+    }
+
     /// The caller keeps the range short.
     fn is_all_missed(&self, mut epochs: RangeInclusive<Epoch>) -> bool {
         epochs.all(|epoch| self.outcome(epoch) == Some(Outcome::Missed))

@@ -30,6 +30,8 @@ pub struct Disk {
     pub missed: BTreeMap<(Epoch, Epoch), Bytes>,
     /// What the running process has found.
     pub(super) damage: Damage,
+    /// It never finishes reading its history back.
+    pub is_unread: bool,
     ghosts: Vec<(Label, Zeroizing<Vec<u8>>)>,
 }
 
@@ -121,6 +123,10 @@ impl Ledger for Disk {
 
     fn damage(&self) -> Damage {
         self.damage
+    }
+
+    fn is_read_back(&self, _generation: u64) -> bool {
+        !self.is_unread
     }
 
     fn missed_proofs(&self, epochs: RangeInclusive<Epoch>) -> Vec<Bytes> {

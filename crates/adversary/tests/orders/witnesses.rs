@@ -159,3 +159,42 @@ fn o5_a_second_witness_moves_only_once_the_first_has_arrived() {
     see_through(&mut world, MINUTE_MS);
     assert!(says_that_it_votes(&mut world, A));
 }
+
+#[test]
+fn o5_a_living_witness_goes_only_while_the_others_can_work_together() {
+    let slow_clock = |world: &mut World| {
+        world.crash(A);
+        world.set_clock(A, -3000);
+        world.start(A);
+    };
+    let faults: [fn(&mut World); 2] = [slow_clock, |it| it.partition(&[A], &[C])];
+    for (fault, is_removal) in faults.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut world = World::signing(Plan::of(5, 4 + usize::from(is_removal)));
+        is_removal.then(|| world.crash(NEWCOMER));
+        fault(&mut world);
+        world.run_epochs(6);
+        let (member, peer) = (world.node(B).member.key, "new:1".to_owned());
+        let moved = Change::Readdress { member, http: peer.clone(), peer };
+        let change = if is_removal { Change::RemoveWitness(member) } else { moved };
+        let list = Order::List(world.sign_list(vec![change.into()], [].into(), 60 * MINUTE_MS));
+        world.hand_in(&list);
+        world.run_epochs(12);
+        assert_eq!(world.generation(), 0);
+        world.set_clock(A, 0);
+        world.heal_network();
+        assert!(world.run_until(2 * MINUTE_MS, |it| it.generation() == 1));
+    }
+}
+
+#[test]
+fn r4_a_witness_is_removed_only_once_the_others_have_read_their_history_back() {
+    let mut world = World::signing(Plan::of(5, 4));
+    world.run_epochs(3 * Page::EPOCHS + 6);
+    [B, C].into_iter().for_each(|id| world.node_mut(id).disk.is_unread = true);
+    let steps = Step::sequence(world.roster(), [Change::RemoveWitness(world.node(A).member.key)]);
+    send(&mut world, steps);
+    world.run_epochs(6);
+    assert_eq!(world.steps(), [StepState::Waiting(Wait::History)]);
+    world.node_mut(B).disk.is_unread = false;
+    see_through(&mut world, MINUTE_MS);
+}

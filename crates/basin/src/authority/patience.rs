@@ -8,3 +8,6 @@ pub const ERASURE_PATIENCE: Duration = Duration::from_secs(15);
 /// Once the first stations have confirmed a share, or signed for an erasure, the last that are up do so
 /// within so long.
 pub const STRAGGLER_PATIENCE: Duration = Duration::from_secs(3);
+
+/// A log that works adopts a list well within so long.
+pub const WITHDRAWAL_PATIENCE: Duration = Duration::from_secs(10);

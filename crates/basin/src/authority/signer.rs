@@ -58,16 +58,35 @@ impl Numbers {
             ));
             planned.saturating_add(NUMBERS_SKIPPED - 1)
         });
-        let next = last.saturating_add(1);
+        let next = match self.restored_path(register).exists() {
+            true => last.saturating_add(1).max(planned).saturating_add(NUMBERS_SKIPPED),
+            false => last.saturating_add(1),
+        };
         // No reach takes a number further ahead, so a plan with a false one must not lock the key out.
         let is_ahead = next.checked_sub(planned).is_some_and(|lead| lead < List::MAX_NUMBER_GAP);
         if is_ahead { next } else { planned }
     }
 
-    pub fn save(&self, register: &Register, number: u64) -> Result<()> {
-        let (path, text) = (self.path(register), format!("{number}\n"));
+    /// Lists may have been signed since the backup, and never sent. The next one must outnumber those.
+    pub fn restore(&self, register: &Register, number: u64) -> Result<()> {
+        self.write(&self.restored_path(register), "")?;
+        self.write(&self.path(register), &format!("{number}\n"))
+    }
+
+    fn restored_path(&self, register: &Register) -> PathBuf {
+        self.path(register).with_extension("restored")
+    }
+
+    fn save(&self, register: &Register, number: u64) -> Result<()> {
+        self.write(&self.path(register), &format!("{number}\n"))?;
+        // If it stays, the next list only skips some numbers again.
+        fs::remove_file(self.restored_path(register)).ok();
+        Ok(())
+    }
+
+    fn write(&self, path: &Path, text: &str) -> Result<()> {
         fs::create_dir_all(&self.0)
-            .and_then(|()| files::replace(&path, text.as_bytes(), PUBLIC_MODE))
+            .and_then(|()| files::replace(path, text.as_bytes(), PUBLIC_MODE))
             .with_context(|| format!("cannot write {}", path.display()))
     }
 }

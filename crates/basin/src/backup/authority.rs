@@ -5,6 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use basin_node::CharterFile;
+use basin_node::config::read_toml;
 use basin_node::files::{self, PRIVATE_MODE};
 use basin_node::keys::{encrypted_copy, open_copy};
 use basin_reading::NodeKey;
@@ -15,6 +16,7 @@ use crate::authority::bundle::Chain;
 use crate::authority::key::{new_passphrase, passphrase_of};
 use crate::authority::register::Register;
 use crate::authority::signer::Numbers;
+use crate::joining::enrolment::Enrolment;
 use crate::system::{note, say};
 
 #[derive(Serialize, Deserialize)]
@@ -25,19 +27,16 @@ pub struct Saved {
     reaches: Vec<(Chain, u64)>,
 }
 
-pub fn make(key_path: &Path, desk: &Path, output: &Path) -> Result<()> {
-    let (registers, mut writer) = (Register::open_any(desk)?, Writer::create(output)?);
+pub fn make(key_path: &Path, desk: Option<&Path>, output: &Path) -> Result<()> {
+    let registers = desk.map(Register::open_any).transpose()?.unwrap_or_default();
+    let mut writer = Writer::create(output)?;
     let (public, key) = encrypted_copy(key_path, |has_one| match has_one {
         true => passphrase_of(key_path),
         false => new_passphrase().context("the key has no passphrase, and its backup needs one"),
     })?;
-    let is_its = |it: &Register| it.newest().settings.authority == public;
-    ensure!(
-        registers.is_empty() || registers.iter().any(is_its),
-        "{} is the authority of no reach in {}",
-        key_path.display(),
-        desk.display()
-    );
+    desk.into_iter()
+        .try_for_each(|it| check_is_the_authority(public, it, &registers))
+        .with_context(|| format!("cannot back up {}", key_path.display()))?;
     let numbers = Numbers::of(key_path, output);
     let reaches = registers.iter().map(|it| {
         Ok((
@@ -54,6 +53,22 @@ pub fn make(key_path: &Path, desk: &Path, output: &Path) -> Result<()> {
         "Wrote {}. Keep it offline, and apart from its passphrase.",
         output.display()
     ));
+    Ok(())
+}
+
+/// Before the first charter, only the enrolment names the authority.
+fn check_is_the_authority(key: NodeKey, desk: &Path, registers: &[Register]) -> Result<()> {
+    let enrolment = read_toml::<Enrolment>(&Enrolment::path_in(desk)).ok();
+    let enrolled = enrolment.filter(|_| registers.is_empty()).map(|it| it.authority);
+    ensure!(
+        registers
+            .iter()
+            .map(|it| it.newest().settings.authority)
+            .chain(enrolled)
+            .any(|it| it == key),
+        "it is the authority of no reach in {}. For a key that has yet to take over, give --key-only in place of --dir",
+        desk.display()
+    );
     Ok(())
 }
 
@@ -93,7 +108,7 @@ impl Saved {
             let charter = dir.join(format!("{}.toml", register.reach()));
             chain.charter()?.write(&charter)?;
             CharterFile::save_rosters(&charter, register.rosters())?;
-            Numbers::of(&key_path, &key_path).save(register, *number)?;
+            Numbers::of(&key_path, &key_path).restore(register, *number)?;
         }
         Ok(files::sync_parent(&key_path)?)
     }

@@ -21,8 +21,13 @@ pub enum Command {
         /// The authority's secret key, in a file or a pipe
         key: PathBuf,
         /// The desk's directory, or a copy. Its charters and rosters are backed up too
-        #[arg(long)]
-        dir: PathBuf,
+        #[arg(long, required_unless_present = "key_only")]
+        dir: Option<PathBuf>,
+        // Gains a backup of a key before it is used. Off, since nothing then shows a wrong key. Turn it
+        // on for a new key. No gain was measured (journal/bug-597-wrong-key-backed-up.md).
+        /// Back up only the key, unchecked, since no reach or enrolment names it yet
+        #[arg(long, conflicts_with = "dir")]
+        key_only: bool,
         #[command(flatten)]
         output: Output,
     },
@@ -58,7 +63,9 @@ pub struct Output {
 impl Command {
     pub fn run(self) -> Result<()> {
         match self {
-            Self::Authority { key, dir, output } => authority::make(&key, &dir, &output.path),
+            Self::Authority { key, dir, output, .. } => {
+                authority::make(&key, dir.as_deref(), &output.path)
+            }
             Self::Witness { config, output } => history::make(&config, &output.path),
             Self::Check { backup, keys } => read(&backup, keys.as_deref(), None),
             Self::Restore { backup, to } => read(&backup, None, Some(&to)),

@@ -26,6 +26,7 @@ pub fn why(cause: Option<Cause>, says: Option<&Vitals>) -> String {
         Cause::Flagged(score) => {
             format!("by the scorecard, it {}", status::fault_of(score).unwrap_or_default())
         }
+        Cause::BadShare => "it has given a false signature share: it may be hacked".into(),
         Cause::NoKey => "the reach has not made its key yet".into(),
         Cause::Unconfirmed => "has not confirmed a share of the newest sharing".into(),
         Cause::LostShare => "it says that it holds no share of the key".into(),

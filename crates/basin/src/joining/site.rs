@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use basin_cluster::Role;
 use basin_node::config::{read_toml, write_toml};
 use basin_node::keys::{create_identity, load_identity, pin_path, save_pin};
-use basin_node::{CharterFile, MemberEntry, StationConfig, WitnessConfig};
+use basin_node::{CharterFile, MemberEntry, StationConfig, WitnessConfig, origin};
 use basin_reading::{Member, NodeKey, ReachId};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 
@@ -164,7 +164,15 @@ impl Args {
                 path.display()
             );
         }
-        held.map_or_else(|| create_identity(path), Ok)
+        held.map_or_else(|| self.make_identity(path), Ok)
+    }
+
+    fn make_identity(&self, path: &Path) -> Result<NodeKey> {
+        let key = create_identity(path)?;
+        if self.role == Role::Witness {
+            origin::record(path)?;
+        }
+        Ok(key)
     }
 }
 
@@ -199,7 +207,11 @@ impl Site {
             charter.display()
         );
         let pin = match &self.kind {
-            Kind::Node { identity, .. } => pin_path(identity, id),
+            Kind::Node { identity, .. } => {
+                let is_listed = rosters.last_listing(&load_identity(identity)?.key()).is_some();
+                origin::add_reach(identity, id, is_listed && !charter.exists())?;
+                pin_path(identity, id)
+            }
             Kind::Relay { pin_dir } => {
                 fs::create_dir_all(pin_dir).map(|()| pin_dir.join(format!("{id}.pem")))?
             }

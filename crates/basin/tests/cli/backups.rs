@@ -37,5 +37,25 @@ fn a_restored_authority_signs_the_next_list_and_its_backup_hides_the_key() {
         "sesame",
         "order set next --charter vault/r01.toml --authority vault/authority.key --delta-ms 130",
     ));
-    assert!(rig.ok("order show next").contains("list 2,"));
+    assert!(rig.ok("order show next").contains("list 34,"), "it must outnumber unsent lists");
+    succeeded(with(
+        "sesame",
+        "order set third --charter vault/r01.toml --authority vault/authority.key --delta-ms 130",
+    ));
+    assert!(rig.ok("order show third").contains("list 35,"));
+}
+
+#[test]
+fn a_wrong_key_is_not_backed_up_before_the_first_charter_either() {
+    let rig = Rig::empty();
+    rig.write("authority.pub", &rig.ok("keygen authority.key"));
+    rig.ok("enrol desk --authority authority.pub --witnesses localhost:1");
+    rig.ok("keygen other.key");
+    rig.write("empty/passphrase", "sesame");
+    let passes = |arguments| {
+        let mut backup = rig.basin(&format!("backup authority {arguments}"));
+        backup.env("BASIN_PASSPHRASE_FILE", "empty/passphrase").output().unwrap().status.success()
+    };
+    assert!(!passes("other.key --dir desk -o a") && !passes("other.key --dir empty -o b"));
+    assert!(passes("authority.key --dir desk -o c") && passes("other.key --key-only -o d"));
 }

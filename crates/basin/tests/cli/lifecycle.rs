@@ -239,3 +239,28 @@ fn a_relay_that_is_given_its_machines_name_listens_on_every_interface() {
     let another = rig.process("relay1").http.replace("127.0.0.1", "127.0.0.2");
     std::net::TcpStream::connect(another).unwrap();
 }
+
+#[test]
+fn down_stops_a_basin_whose_directory_has_been_renamed() {
+    let rig = Rig::init(SMALL);
+    rig.ok("up b --detach");
+    succeeded(rig.shell("mv b renamed"));
+    rig.ok("down renamed");
+    succeeded(rig.shell("mv renamed b"));
+    assert_eq!(processes_in(&rig.path("b")), 0);
+}
+
+/// Two interrupted runs of `up` leave a second copy, which takes over when the first ends.
+#[test]
+fn down_stops_a_second_copy_that_waits_for_the_first() {
+    let rig = Rig::init(SMALL);
+    rig.ok("up b --detach");
+    let w1 = rig.process("w1");
+    let log = fs::File::options().append(true).open(w1.log).unwrap();
+    let mut copy = Command::new(&w1.argv[0]).args(&w1.argv[1..]).stderr(log).spawn().unwrap();
+    signal(copy.id() as i32, Signal::STOP);
+    rig.ok("down b");
+    let has_ended = copy.try_wait().unwrap().is_some();
+    copy.kill().and_then(|()| copy.wait()).unwrap();
+    assert!(has_ended);
+}

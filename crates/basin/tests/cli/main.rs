@@ -12,6 +12,7 @@ mod demo;
 mod fleet;
 mod founding;
 mod hosts;
+mod interrupted;
 mod joining;
 mod lifecycle;
 mod misleading;

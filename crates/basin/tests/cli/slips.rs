@@ -1,6 +1,6 @@
 //! A new operator's slips. Each is refused before it lasts, with the way out. No reach runs here.
 
-use crate::rig::{Rig, Stopped, ask, eventually};
+use crate::rig::{Rig, Stopped, ask, eventually, succeeded};
 
 const ENROL: &str = "enrol desk --authority authority.pub --witnesses localhost:1";
 const CHARTER: &str = "charter desk r01 --stations 3 --yes --witnesses w1";
@@ -180,15 +180,30 @@ fn a_station_that_waits_for_its_charter_takes_it_from_a_second_join() {
     eventually("its start", || ask(&address, "/healthz"));
 }
 
+/// Without a mark, each would wait for all other witnesses to answer, and so two for each other.
 #[test]
-#[should_panic(expected = "outranks")]
-fn known_issue_the_next_orders_of_a_restored_authority_do_not_kill_unsent_ones() {
+fn a_founding_witness_that_is_given_its_reach_late_gets_a_mark_unless_it_was_reinstalled() {
     let rig = chartered();
-    let sign = "order set o --charter desk/r01.toml --authority authority.key --delta-ms 140";
-    rig.ok(sign);
-    rig.shell("cp -r list-numbers saved");
-    (2..=3).for_each(|_| _ = rig.ok(sign));
-    rig.shell("cp saved/* list-numbers");
-    rig.ok(sign);
-    assert!(!rig.ok("order show o").contains("list 2,"), "the unsent list 3 outranks it");
+    let join = |dir| {
+        rig.ok(&format!(
+            "join desk/basin.enrolment witness w2 --address localhost:2 --dir {dir} --no-start"
+        ));
+        rig.path(&format!("{dir}/identity.r02.mark")).exists()
+    };
+    join("site");
+    succeeded(rig.shell("cp -a site restored"));
+    let entry = rig.ok("keygen site/identity.key --show --name w2 --peer localhost:2");
+    rig.write("desk/confirmed/w2.toml", &entry);
+    for name in ["r02-s01", "r02-s02", "r02-s03"] {
+        rig.write(
+            &format!("desk/confirmed/{name}.toml"),
+            &rig.ok(&format!("keygen {name}.key --name {name}")),
+        );
+    }
+    rig.ok("charter desk r02 --stations 3 --yes --witnesses w1,w2");
+    rig.ok("enrol desk");
+    let has_birth_times = rig.path("site").metadata().unwrap().created().is_ok();
+    assert_eq!([join("site"), join("restored")], [has_birth_times, false]);
+    succeeded(rig.shell("rm -f site/*r02*"));
+    assert!(!join("site"), "it may have voted since");
 }

@@ -117,6 +117,10 @@ impl Ledger for Overlay<'_> {
         Damage { outcomes, before }
     }
 
+    fn is_read_back(&self, generation: u64) -> bool {
+        self.archive.is_read_back(generation)
+    }
+
     fn is_all_missed(&self, epochs: RangeInclusive<Epoch>) -> bool {
         self.newest_gap(epochs.clone()).is_none()
             && self.outcomes(epochs).iter().all(|it| *it == Some(Outcome::Missed))

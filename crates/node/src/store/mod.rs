@@ -27,7 +27,7 @@ use zeroize::Zeroizing;
 use crate::files;
 pub use disk::{Disk, Write};
 use journal::Journal;
-use mark::MarkFile;
+pub(crate) use mark::MarkFile;
 use parts::Parts;
 use secrets::Secrets;
 use spares::Spares;

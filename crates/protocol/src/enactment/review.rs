@@ -45,6 +45,15 @@ impl Review<'_> {
         }
     }
 
+    /// The changes that wait for no other step.
+    pub fn changes_in_turn(&self) -> Vec<Change> {
+        let Some(list) = self.log.list().filter(|_| self.is_live()) else { return Vec::new() };
+        let is_in_turn =
+            |it: &StepState| it.is_pending() && !matches!(it, StepState::Waiting(Wait::Step(_)));
+        let steps = list.statement.steps.iter().zip(self.states());
+        steps.filter(|(_, state)| is_in_turn(state)).map(|(it, _)| it.change.clone()).collect()
+    }
+
     /// One for each step that is ready, in the list's order.
     pub(super) fn enactments(&self) -> impl Iterator<Item = Enactment> {
         let states = self.states();

@@ -58,13 +58,15 @@ pub enum Cause {
     Uncalibrated,
     Unheard,
     Vacant,
+    /// It has lately given a signature share that does not verify.
+    BadShare,
 }
 
 impl Cause {
     pub fn state(self) -> State {
         match self {
             Self::Reporting => State::Ok,
-            Self::Flagged(_) => State::Flagged,
+            Self::Flagged(_) | Self::BadShare => State::Flagged,
             Self::NoKey | Self::Unconfirmed | Self::LostShare => State::NoShare,
             Self::Slow { .. } | Self::Unsteady | Self::Unusable | Self::Unreported => State::Late,
             Self::GaugeFault | Self::Uncalibrated => State::NoGauge,

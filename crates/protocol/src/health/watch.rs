@@ -17,6 +17,8 @@ const RECENT_EPOCHS: u64 = 12;
 const UNSTEADY_GAPS: usize = 3;
 /// A new sharing's holders have so long to confirm it.
 const CONFIRMING_MS: u64 = 30_000;
+/// One that has spoiled a signature is seldom called again, and so stays flagged for so many epochs.
+const SPOILER_EPOCHS: u64 = 17_280;
 
 #[derive(Default)]
 pub struct Watch(BTreeMap<NodeKey, Seen>);
@@ -33,6 +35,8 @@ struct Seen {
     word: Option<Word>,
     /// When it greeted after a start, if `word` is from before that.
     restarted_ms: Option<u64>,
+    /// The last epoch in which it gave a bad signature share.
+    spoiled: Option<Epoch>,
     /// Its state at the last judgement, and when that began.
     judged: Option<(State, u64)>,
 }
@@ -60,6 +64,10 @@ impl Watch {
         if let Some(seen) = self.0.get_mut(&from).filter(|it| it.word.is_some()) {
             seen.restarted_ms = Some(view.now.unix_ms);
         }
+    }
+
+    pub fn on_bad_share(&mut self, view: View, from: NodeKey) {
+        self.0.entry(from).and_modify(|seen| seen.spoiled = Some(view.epoch()));
     }
 
     pub fn on_report(&mut self, view: View, from: NodeKey, epoch: Epoch, report: Report) {
@@ -149,6 +157,12 @@ impl Watch {
                 None if seen.word.as_ref().is_some_and(|it| it.lacks_share) => Cause::LostShare,
                 None if !confirmed.contains(&member.key) => Cause::Unconfirmed,
                 None if is_recent(view, seen.restarted_ms) => Cause::Unreported,
+                None if seen
+                    .spoiled
+                    .is_some_and(|it| view.epoch().abs_diff(it) < SPOILER_EPOCHS) =>
+                {
+                    Cause::BadShare
+                }
                 None => (flaw(view, &member.key).map(Cause::Flagged))
                     .or_else(|| seen.lateness(roster))
                     .unwrap_or(Cause::Reporting),

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use basin_reading::{NodeKey, Roster};
+use basin_reading::{NodeKey, Roster, WitnessQuorum};
 
 use crate::view::View;
 
@@ -83,6 +83,19 @@ pub(super) fn clock_fault(View { now, known, .. }: View, roster: &Roster) -> Opt
     let findings = [(later, Unfit::ClockBehind), (earlier, Unfit::ClockAhead)];
     let needed = roster.witness_quorum().one_honest();
     findings.into_iter().find(|(clocks, _)| clocks.len() >= needed).map(|(_, fault)| fault)
+}
+
+/// Whether this witness and the others that it hears are a working quorum while that one moves, or once
+/// it is removed. To lose a dead one costs nothing, and a reach of one or two has none to spare anyway.
+pub(super) fn can_do_without(view: View, away: &NodeKey, is_removed: bool) -> bool {
+    let (View { now, known, .. }, roster) = (view, view.known.rosters.newest());
+    if roster.witness_seat(away).is_none() || !known.clocks.hears(now, away) {
+        return true;
+    }
+    let others = roster.witnesses.iter().filter(|it| it.key != *away);
+    let heard = others.clone().filter(|it| known.clocks.hears(now, &it.key)).count();
+    let quorum = WitnessQuorum::of(roster.witnesses.len() - usize::from(is_removed));
+    heard >= quorum.settling().min(others.count()) && clock_fault(view, roster).is_none()
 }
 
 /// Stations dial a witness, so this shows that they can reach it.

@@ -2,12 +2,13 @@
 
 use basin_reading::Epoch;
 
-use super::fitness::{clock_fault, hears_the_stations};
+use super::fitness::{can_do_without, clock_fault, hears_the_stations};
 use super::{Node, Turn, of_log};
+use crate::enactment::Review;
 use crate::log::Post;
 use crate::orders::{BadList, List, Order, Ready};
 use crate::recovery::Slots;
-use crate::roster::{BadRoster, Waiver};
+use crate::roster::{BadRoster, Change, Waiver};
 use crate::statement::{Signed, decode};
 use crate::view::{Knowledge, View};
 use crate::vote::Span;
@@ -67,7 +68,7 @@ impl Node {
             author: *me,
             roster: rosters.newest().scope,
             epoch: view.epoch(),
-            whole_before: self.observations.whole_before,
+            whole_before: self.observations.vouched_before,
             wire_versions: (wire::VERSIONS.0, self.announcer.installed.unwrap_or(wire::VERSIONS.1)),
         };
         if let Some(signed) = self.announcer.announce(rosters, ready) {
@@ -86,14 +87,25 @@ impl Node {
                 can_vote(view)
                     && (hears_the_stations(view, roster) || are_stations_dark(view))
                     && !self.health.fitness.is_at_an_old_address(view, roster)
+                    && changes_in_turn(view).iter().all(|change| match change {
+                        Change::RemoveWitness(it) | Change::Readdress { member: it, .. } => {
+                            can_do_without(view, it, matches!(change, Change::RemoveWitness(_)))
+                        }
+                        _ => true,
+                    })
             }
         };
         can_work && view.known.recovery.greeting.has_heard_witnesses(roster)
     }
 }
 
+pub(super) fn changes_in_turn(View { known, now, .. }: View) -> Vec<Change> {
+    let Knowledge { rosters, log, .. } = known;
+    Review { rosters, log, state: log.state(), time_ms: now.unix_ms, ready: &[] }.changes_in_turn()
+}
+
 /// A newcomer has no votes that it could have forgotten (C5). But it raises the quorum, so its clock
-/// must do for the log. That of a seated witness is not asked for, or a dead one could not be replaced.
+/// must do for the log. That of a seated witness counts only where a living one is to go.
 fn can_vote(view: View) -> bool {
     let roster = view.known.rosters.newest();
     let next = Span::one(roster.from_epoch.max(view.epoch() + 1));

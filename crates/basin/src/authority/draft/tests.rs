@@ -187,7 +187,7 @@ fn a_witness_that_was_there_all_along_has_replaced_nobody() {
     assert!(refusal.to_string().contains("did not take its place"));
 }
 
-/// A command that is killed takes nothing back, so only the expiry ends its steps.
+/// If the machine of a command dies, its deputy dies too, and only the expiry ends its steps.
 #[test]
 #[should_panic(expected = "outlives its command")]
 fn known_issue_a_step_beside_earlier_orders_lasts_as_long_as_those() {

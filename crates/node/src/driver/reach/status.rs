@@ -99,7 +99,9 @@ impl Reach {
     fn summary(&mut self, told: &Status) -> basin_archive::Status {
         let mut warnings = told.warnings.clone();
         if self.role == Role::Witness && self.archive.lacks_old_history() {
-            warnings.push(
+            // The desk is told only the first warning, and to overlook this one loses readings.
+            warnings.insert(
+                0,
                 "it lacks old history: empty no other witness until it has copied that".into(),
             );
         }

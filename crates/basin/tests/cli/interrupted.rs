@@ -1,0 +1,60 @@
+//! Orders whose command, or one of whose stations, dies half-way.
+
+use std::process::Stdio;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::rig::{Rig, SMALL, Stopped, eventually, signal};
+
+fn orders(rig: &Rig) -> Value {
+    let mut status = eventually("a status", || rig.get_json("w1", "/v1/reaches/r01/status"));
+    status["documents"]["keys"]["orders"].take()
+}
+
+fn await_a_list_of(rig: &Rig, steps: usize) {
+    eventually("the list", || (orders(rig)["steps"].as_array()?.len() == steps).then_some(()));
+}
+
+/// Its swap waits until it is continued.
+fn paused_newcomer(rig: &Rig, outgoing: &str, incoming: &str) {
+    rig.provision(outgoing, incoming);
+    signal(rig.pid(incoming), Signal::STOP);
+}
+
+#[test]
+fn a_killed_command_leaves_only_the_earlier_orders() {
+    let rig = Rig::signing(SMALL);
+    paused_newcomer(&rig, "r01-s02", "r01-s06");
+    paused_newcomer(&rig, "r01-s01", "r01-s05");
+    rig.ok("order sign newcomer.plan -o orders --authority b/authority.key --yes");
+    let sender = Stopped::spawn(rig.basin("order send orders --dir b"));
+    await_a_list_of(&rig, 1);
+    drop(sender);
+    let swap = Stopped::spawn(rig.basin("swap b --out r01-s02 --in r01-s06 --despite-old-shares"));
+    await_a_list_of(&rig, 2);
+    drop(swap);
+    await_a_list_of(&rig, 1);
+    ["r01-s05", "r01-s06"].iter().for_each(|it| signal(rig.pid(it), Signal::CONT));
+    let roster = eventually("the earlier swap", || {
+        rig.get("w1", "/v1/reaches/r01/roster").filter(|it| it.contains("r01-s05"))
+    });
+    assert!(roster.contains("r01-s02"), "{roster}");
+}
+
+/// The second swap must follow an erasure that only the first can begin.
+#[test]
+#[should_panic(expected = "a roster has changed")]
+fn known_issue_a_list_of_swaps_that_is_refused_half_way_changes_no_roster() {
+    let rig = Rig::signing(&SMALL.replace("--stations 4", "--stations 5"));
+    paused_newcomer(&rig, "r01-s01", "r01-s06");
+    paused_newcomer(&rig, "r01-s02", "r01-s07");
+    rig.write("list.csv", "out,in\nr01-s01,r01-s06\nr01-s02,r01-s07\n");
+    let swap = rig.basin("swap b --list list.csv").stderr(Stdio::piped()).spawn().unwrap();
+    await_a_list_of(&rig, 2);
+    rig.kill("r01-s05");
+    ["r01-s06", "r01-s07"].iter().for_each(|it| signal(rig.pid(it), Signal::CONT));
+    let output = swap.wait_with_output().unwrap();
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("retire"));
+    assert_eq!(rig.rosters_made(), 0, "a roster has changed");
+}
