@@ -1,5 +1,7 @@
 # Bug 297: flagged gauges pushed the median onto a lie
 
+This fix was [undone](bug-500-flagged-gauges-let-liars-block.md), because it let 14 liars block a reach.
+
 **Found by** a review of the documented limits.
 
 **How it showed.** Seven flagged gauges and two lies moved a level 400 mm from seven honest reports.
