@@ -45,6 +45,7 @@ pub const KINDS: &[(&str, Decodes)] = &[
     ("permit-", is::<Settled<Verdict>>),
     ("post-", is::<Post>),
     ("precommits-", is::<Settled<Verdict>>),
+    ("prevoted", is::<Epoch>),
     ("proposals-", is::<Vec<Proposal>>),
     (READING_PREFIX, is::<SavedReading>),
     ("reported-ahead", is::<Epoch>),

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 
 use basin_adversary::sim::{NodeId, Plan, Role, World};
+use basin_protocol::agreement::Proposal;
 use basin_protocol::consensus::{Phase, Settled, Span, Vote};
 use basin_protocol::roster::Change;
+use basin_protocol::signing::Topic;
 use basin_protocol::statement::Signatures;
 use basin_protocol::verdict::Verdict;
 use basin_protocol::wire::{Conflict, Message, ToStation, ToWitness};
@@ -34,9 +36,13 @@ fn with_a_station_that_trusts_retired_keys() -> (World, Epoch) {
     (world, epoch)
 }
 
-fn show_a_retired_rival(world: &mut World, epoch: Epoch) {
+fn retired_rival(world: &World, epoch: Epoch) -> Proposal {
     let rival = world.forge_permit((&WITNESSES[..3], 0), (epoch, 1), Vec::new());
-    let rival = Conflict::Rival(rival.value.grounded().expect("it is a level").proposal.clone());
+    rival.value.grounded().expect("it is a level").proposal.clone()
+}
+
+fn show_a_retired_rival(world: &mut World, epoch: Epoch) {
+    let rival = Conflict::Rival(retired_rival(world, epoch));
     show(world, LIAR, &[RETURNING], &Message::ToStation(ToStation::Conflict(rival)));
 }
 
@@ -51,6 +57,26 @@ fn c6_a_rival_of_retired_witnesses_that_a_station_has_saved_stops_no_reach() {
         assert_on_time(&mut world, epoch + 3..epoch + 44);
         assert!(world.run_until(10 * MINUTE_MS, |it| it.history.is_undecided(epoch)), "pages stop");
     }
+}
+
+/// No station is misled. The calls for one epoch are lost for two periods, and a liar says that it refuses.
+#[test]
+fn c6_a_rival_of_retired_witnesses_puts_no_late_epoch_out_of_order() {
+    let (mut world, back) = with_a_station_that_trusts_retired_keys();
+    let epoch = back + 4;
+    drop_where(
+        &mut world,
+        move |_, _, it| matches!(it, Message::ToStation(ToStation::Signing { call, .. }) if call.topic == Topic::Reading(epoch)),
+    );
+    world.run_to_ms(tick_ms(&world, epoch) + 3000);
+    let refusal = Message::ToWitness(ToWitness::Rivals(vec![retired_rival(&world, epoch)]));
+    let witnesses = world.ids_of(&world.roster().witnesses);
+    show(&mut world, 0, &witnesses, &refusal);
+    world.run_to_ms(tick_ms(&world, epoch + 2));
+    assert_eq!([epoch, epoch + 1].map(|it| world.level_mm(it)), [None; 2], "out of order");
+    world.heal_network();
+    assert_on_time(&mut world, epoch + 3..epoch + 5);
+    assert!(world.level_mm(epoch).is_some());
 }
 
 #[test]

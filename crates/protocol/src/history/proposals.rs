@@ -36,7 +36,7 @@ impl Proposals {
         self.of(epoch).count() > 1
     }
 
-    pub(super) fn epochs(&self) -> impl Iterator<Item = &Epoch> {
+    pub fn epochs(&self) -> impl Iterator<Item = &Epoch> {
         self.0.keys()
     }
 

@@ -12,6 +12,7 @@ use super::{Witness, conflicts};
 use crate::agreement::{Choosing, Context, Gathering, Grounded, Instance, Leftovers, Step};
 use crate::consensus::{Line, Span};
 use crate::enactment::scale_in_doubt_from;
+use crate::machine::Action;
 use crate::offence::Offence;
 use crate::seats::{Seat, Seats};
 use crate::verdict::Verdict;
@@ -172,15 +173,16 @@ impl Witness {
         let news = open.handover.news(open.choosing.instance(), open.choosing.gathering.reports());
         effects.extend(news.map(Effect::Act));
         open.prevote_at_ms = None;
-        if may_sign && let Some(choice) = self.take_choice(view, epoch) {
+        if may_sign && let Some((choice, save)) = self.take_choice(view, epoch) {
             effects.extend(self.prevote_first(view, epoch, Verdict::Level(Box::new(choice))));
+            effects.push(Effect::Act(save));
         }
         Ok(effects)
     }
 
     /// A5, C6: its choice, once. A quorum of stations must have reached this witness, or a permit might
     /// hold up the reach while too few can sign it.
-    fn take_choice(&mut self, view: View, epoch: Epoch) -> Option<Grounded> {
+    fn take_choice(&mut self, view: View, epoch: Epoch) -> Option<(Grounded, Action)> {
         let open = self.open.get_mut(&epoch).filter(|it| !it.has_prevoted)?;
         let choice = open.choosing.gathering.hears_a_quorum().then(|| open.choosing.choice())??;
         // O11: the next record may put this epoch on another scale than its reports are on.
@@ -189,12 +191,10 @@ impl Witness {
         }
         let round_begins_ms = Epochs(view).first_round(epoch)?.start;
         open.prevote_at_ms = Some(round_begins_ms).filter(|it| *it > view.now.unix_ms);
-        open.has_prevoted =
-            open.prevote_at_ms.is_none() && self.epoch_order.allows_a_level(view, epoch);
-        if open.has_prevoted {
-            self.epoch_order.on_prevote(epoch);
-        }
-        open.has_prevoted.then_some(choice)
+        let save =
+            open.prevote_at_ms.is_none().then(|| self.epoch_order.prevote(view, epoch))??;
+        open.has_prevoted = true;
+        Some((choice, save))
     }
 
     /// C5: every prevote in an epoch's round 0 passes through here.
