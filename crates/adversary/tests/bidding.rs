@@ -40,14 +40,30 @@ fn assert_the_bids_converge(world: &mut World) {
     assert!(world.latency_ms(epoch).is_some_and(|ms| ms < world.plan.period_ms));
 }
 
-/// Of 7 stations one is dead, so the last readings break a tie. Two witnesses lack the earlier of those,
-/// and so expect a rise where the others expect a fall.
-#[test]
-fn a3_witnesses_that_hold_different_readings_still_agree() {
+/// These witnesses get no share, no signature, and no vote but prevotes.
+fn hide_the_outcomes(world: &mut World, unaware: [NodeId; 2]) {
+    world.lose(move |letter, message| {
+        let is_a_signature =
+            matches!(message, Message::History(_) | Message::ToWitness(ToWitness::Signing(_)));
+        let is_a_vote = matches!(message, Message::ToWitness(ToWitness::Epochs(it)) if !matches!(it, Prevote(..)));
+        unaware.contains(&letter.to) && (is_a_signature || is_a_vote)
+    });
+}
+
+/// Of 7 stations one is dead, so the last readings break a tie. The water is 200 mm below its usual level.
+fn reach_with_a_tie() -> (World, Vec<NodeId>) {
     let (mut world, witnesses) = reach_of(7, |plan| plan);
     world.crash(0);
     (1..7).for_each(|id| world.shift_gauge(id, 10 * id as i32 - 200));
     world.run_epochs(4);
+    (world, witnesses)
+}
+
+/// Two witnesses lack the earlier of the last two readings, and so expect a rise where the others
+/// expect a fall.
+#[test]
+fn a3_witnesses_that_hold_different_readings_still_agree() {
+    let (mut world, witnesses) = reach_with_a_tie();
     let peak = world.epoch() + 1;
     for id in 1..7 {
         let level_mm = world.plan.river.base_mm + 10 * id as i32;
@@ -56,11 +72,29 @@ fn a3_witnesses_that_hold_different_readings_still_agree() {
     }
     world.run_to_ms(world.roster().schedule.tick_ms(peak + 2) - 1);
     let unaware = [witnesses[2], witnesses[3]];
-    world.lose(move |letter, it| unaware.contains(&letter.to) && matches!(it, Message::History(_)));
+    hide_the_outcomes(&mut world, unaware);
     for id in unaware {
         world.node_mut(id).disk.outcomes.remove(&peak).unwrap();
     }
     world.run_for_ms(1);
+    assert_the_bids_converge(&mut world);
+}
+
+/// Two witnesses never learn that a peak was signed. For all they know it may yet be, so they hold five
+/// epochs back (C6). They then expect low water, where the others expect a rise.
+#[test]
+fn a3_witnesses_that_hear_of_no_outcome_agree_with_the_rest_after_five_epochs() {
+    let (mut world, witnesses) = reach_with_a_tie();
+    let peak = world.epoch() + 1;
+    for id in 1..7 {
+        let level_mm = world.plan.river.base_mm + 10 * id as i32;
+        let rise_mm = move |epoch: u64| [-200, 200].get((epoch + 1 - peak) as usize).copied();
+        world.set_gauge(id, move |epoch| Some(level_mm + rise_mm(epoch).unwrap_or(0)));
+    }
+    world.run_epochs(1);
+    hide_the_outcomes(&mut world, [witnesses[2], witnesses[3]]);
+    let signed = world.run_epochs(6).filter(|it| world.level_mm(*it).is_some());
+    assert_eq!(Vec::from_iter(signed), [peak]);
     assert_the_bids_converge(&mut world);
 }
 
