@@ -123,9 +123,9 @@ fn k3_bad_dealers_cannot_hold_a_swap_up_on_starved_machines() {
 
 /// How many of 12 epochs are not signed on time among 14 liars and a lying witness, if each honest node
 /// has one processor among so many.
-fn late_on_shared_processors(strategy: Strategy, sharers: u64) -> usize {
+fn late_on_shared_processors(strategy: Strategy, sharers: u64, seed: u64) -> usize {
     let Prices { sent_message_us, received_message_us, received_kb_us } = Prices::MEASURED;
-    let mut world = World::signing(Plan::of(30, 4));
+    let mut world = World::signing(Plan::of(30, 4).seed(seed));
     world.form_gang(&Vec::from_iter(16..31), strategy);
     world.run_epochs(3);
     world.plan.prices = Some(Prices {
@@ -140,23 +140,29 @@ fn late_on_shared_processors(strategy: Strategy, sharers: u64) -> usize {
 
 #[test]
 fn silent_liars_make_no_epoch_late_on_shared_processors() {
-    assert_eq!(late_on_shared_processors(Strategy::Silent, 20), 0);
+    assert_eq!(late_on_shared_processors(Strategy::Silent, 20, 0), 0);
 }
 
 #[test]
 fn k2_pleading_liars_make_no_epoch_late_on_shared_processors() {
     assert_eq!(
-        [30, 40].map(|sharers| late_on_shared_processors(Strategy::Plead, sharers)),
+        [30, 40].map(|sharers| late_on_shared_processors(Strategy::Plead, sharers, 0)),
         [0, 0],
         "pleading liars have made epochs late"
     );
 }
 
+/// With these seeds a plan fails, a dealer is convicted, and a result is locked in rounds that do not settle it.
+#[test]
+fn b4_a_ceremony_gives_way_whatever_its_cause_and_however_often_it_is_proposed() {
+    assert_eq!([2, 6, 11].map(|seed| late_on_shared_processors(Strategy::Plead, 40, seed)), [0; 3]);
+}
+
 /// Only bulk messages give way, and only to an epoch of their own reach.
 #[test]
 fn limit_pleading_liars_make_epochs_late_on_a_fiftieth_of_a_processor() {
-    assert_eq!(late_on_shared_processors(Strategy::Silent, 50), 0, "silent liars do too");
-    assert!(late_on_shared_processors(Strategy::Plead, 50) > 0);
+    assert_eq!(late_on_shared_processors(Strategy::Silent, 50, 0), 0, "silent liars do too");
+    assert!(late_on_shared_processors(Strategy::Plead, 50, 0) > 0);
 }
 
 /// The receipts are lost, so the ceremony lasts through both epochs.

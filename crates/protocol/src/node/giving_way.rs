@@ -31,11 +31,15 @@ impl Node {
         let is_awaited = signed < epoch && epoch <= signed + HOPEFUL_EPOCHS;
         // Parts, confirmations and new keys follow a result. The founding's come before any epoch.
         let is_fresh = |made_ms: u64| self.now_ms < made_ms.saturating_add(2 * schedule.period_ms);
-        let has_a_ceremony =
-            state.plan.is_some() || state.sharings.last().is_some_and(|it| is_fresh(it.made_ms));
+        // Between two plans, the dealings of the first may still be in the inbox.
+        let has_a_ceremony = || {
+            state.plan.is_some()
+                || state.sharings.last().is_some_and(|it| is_fresh(it.made_ms))
+                || self.known.log.must_deal_again(state, &self.known.rosters)
+        };
         // The rest is the ceremony's whatever happens, and is in time to complain of a dealing (K4).
         let longest_ms = schedule.period_ms.min(state.complaint_wait_ms()) * 2 / 3;
         let until_ms = schedule.tick_ms(epoch) + longest_ms;
-        (is_awaited && has_a_ceremony && self.now_ms < until_ms).then_some(until_ms)
+        (is_awaited && self.now_ms < until_ms && has_a_ceremony()).then_some(until_ms)
     }
 }

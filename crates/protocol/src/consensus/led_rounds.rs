@@ -1,0 +1,165 @@
+//! A round with a leader, from the locks that it is shown to the prevotes on its proposal (C3, C4).
+
+use super::locks::newest_locks;
+use super::poll::{Poll, PollId};
+use super::{
+    Consensus, Heading, Line, Lock, MAX_MOTIONS, Message, Motion, Output, Proposal, Span, Value,
+    leader, led_times, round_at,
+};
+use crate::identity::verify;
+use crate::offence::{Offence, require};
+use crate::statement::Signed;
+
+impl<V: Value + PartialEq> Consensus<V> {
+    /// C3: as a round begins, the witness shows the leader its locks.
+    pub(super) fn show_locks(
+        &mut self,
+        line: &impl Line<Value = V>,
+        now_ms: u64,
+        span: Span,
+        open: &[Span],
+    ) -> Option<Output<V>> {
+        let roster = line.voting_roster(span)?;
+        let round = round_at(roster, now_ms);
+        let id = self.enter(line, now_ms, (span, round, roster.generation))?;
+        if std::mem::replace(&mut self.poll(id).has_shown_locks, true) {
+            return None;
+        }
+        let is_due = |lock: &&Lock<V>| {
+            open.iter().any(|span| span.overlaps(lock.span)) && !line.gives_way(&lock.value)
+        };
+        let locks: Vec<_> =
+            self.locks().iter().rev().filter(is_due).take(MAX_MOTIONS).cloned().collect();
+        (!locks.is_empty())
+            .then(|| Output::Send(vec![leader(roster, round)], Message::Locks(locks)))
+    }
+
+    /// C3: for each slot, the value of the newest earlier lock, or else a fresh one.
+    pub(super) fn lead(
+        &self,
+        line: &impl Line<Value = V>,
+        id: PollId,
+        open: &[Span],
+    ) -> Option<Output<V>> {
+        let roster = &self.polls[&id].roster;
+        let is_ours = |span: &&Span| {
+            line.voting_roster(**span).is_some_and(|it| it.generation == id.generation)
+        };
+        let is_citable = |lock: &&Lock<V>| {
+            lock.round < id.round && line.vouching_roster(lock.span, lock.generation).is_some()
+        };
+        let locks: Vec<_> =
+            self.locks().iter().chain(self.shown.values().flatten()).filter(is_citable).collect();
+        let pieces =
+            open.iter().filter(is_ours).flat_map(|span| newest_locks(*span, locks.clone()));
+        let motion = |(span, lock): (Span, Option<&Lock<V>>)| match lock {
+            Some(lock) => Some(Motion::Cited(span, lock.clone())),
+            None => {
+                let closing =
+                    || line.closing(id.round).filter(|_| self.last_prevoted == Some(span));
+                line.fresh(id.round).or_else(closing).map(|value| Motion::Fresh(span, value))
+            }
+        };
+        let mut motions: Vec<_> = pieces.take(MAX_MOTIONS).filter_map(motion).collect();
+        motions.retain(|it| !line.gives_way(it.value()));
+        motions.sort_by_key(Motion::span);
+        let proposal = Proposal { round: id.round, generation: id.generation, motions };
+        (!proposal.motions.is_empty()).then(|| {
+            let signed = Signed::new(proposal, roster.scope, &self.identity);
+            Output::Send(roster.witness_keys(), Message::Proposal(signed))
+        })
+    }
+
+    /// C4. Seeing is not voting: a proposal counts against another even if the witness cannot vote on it.
+    pub(super) fn see(
+        &mut self,
+        line: &impl Line<Value = V>,
+        now_ms: u64,
+        signed: Signed<Heading>,
+    ) -> Result<Option<PollId>, Offence> {
+        let Signed { statement: heading @ Heading { round, generation, .. }, signature } = signed;
+        let Some(roster) = line.roster_in_use(generation) else { return Ok(None) };
+        let times = led_times(roster, round).ok_or(Offence::Malformed)?;
+        let Some(id) = self.open_poll(now_ms, roster, (round, None), times) else {
+            return Ok(None);
+        };
+        let poll = self.poll(id);
+        if poll.heading.is_none_or(|first| first.statement != heading) {
+            let is_signed = verify(
+                &leader(roster, round),
+                &heading.signed_bytes::<V>(roster.scope),
+                &signature,
+            );
+            require(is_signed, Offence::Forged)?;
+            poll.is_contested |= poll.heading.get_or_insert(signed).statement != heading;
+        }
+        Ok(Some(id))
+    }
+
+    /// C4: keeps the round's first proposal, to be prevoted Δ later.
+    pub(super) fn on_proposal(
+        &mut self,
+        line: &impl Line<Value = V>,
+        now_ms: u64,
+        Signed { statement: proposal, signature }: Signed<Proposal<V>>,
+    ) -> Result<Vec<Output<V>>, Offence> {
+        let are_apart = proposal.motions.is_sorted_by(|a, b| a.span().last < b.span().first);
+        require(proposal.motions.len() <= MAX_MOTIONS && are_apart, Offence::Malformed)?;
+        let heading = Signed { statement: proposal.heading(), signature };
+        let Some(id) = self.see(line, now_ms, heading)? else { return Ok(Vec::new()) };
+        let poll = self.poll(id);
+        if poll.proposal.is_none() && !poll.is_contested {
+            // Before its round, it might reach a witness with a slower clock too early to be kept.
+            let begun_ms = now_ms.max(id.round);
+            poll.pass_on_at_ms = Some(begun_ms);
+            poll.prevote_at_ms = Some(begun_ms + poll.roster.consensus_delta_ms);
+            poll.proposal = Some(proposal);
+        }
+        Ok(self.pass_on(now_ms, id).into_iter().collect())
+    }
+
+    /// C4: shows the others what the leader has signed, so that they notice a second proposal.
+    pub(super) fn pass_on(&mut self, now_ms: u64, id: PollId) -> Option<Output<V>> {
+        let (me, poll) = (self.identity.key(), self.poll(id));
+        poll.pass_on_at_ms.take_if(|at_ms| *at_ms <= now_ms)?;
+        let (leader, mut others) = (leader(&poll.roster, id.round), poll.roster.witness_keys());
+        others.retain(|witness| *witness != leader && *witness != me && me != leader);
+        Some(Output::Send(others, Message::Seen(poll.heading?)))
+    }
+
+    /// C4, Δ after the only proposal that it has seen.
+    pub(super) fn prevote_proposal(
+        &mut self,
+        line: &impl Line<Value = V>,
+        now_ms: u64,
+        id: PollId,
+    ) -> Vec<Output<V>> {
+        let Poll { proposal: Some(proposal), is_contested: false, .. } = &self.polls[&id] else {
+            return Vec::new();
+        };
+        let mut out = Vec::new();
+        for motion in proposal.motions.clone() {
+            let (span, value) = (motion.span(), motion.value());
+            if self.enter(line, now_ms, (span, id.round, id.generation)) != Some(id) {
+                continue;
+            }
+            let (is_grounded, cited_round) = match &motion {
+                Motion::Fresh(..) => {
+                    (line.check(span, value) == Ok(true) && line.approves(id.round, value), None)
+                }
+                Motion::Cited(_, lock) => {
+                    let is_earlier = lock.round < id.round && lock.span.covers(span);
+                    (is_earlier && Self::is_genuine(line, lock) == Ok(true), Some(lock.round))
+                }
+            };
+            if is_grounded
+                && !line.contradicts(span, value)
+                && !self.locks.bar(span, value, cited_round)
+            {
+                self.last_prevoted = Some(span);
+                out.extend(self.prevote(line, now_ms, id, span, value.clone()));
+            }
+        }
+        out
+    }
+}
