@@ -5,14 +5,15 @@
   <title>{{ title }}: flood alerts</title>
   <author><name>{{ feed.issuer.sender }}</name></author>
   <updated>{{ words::rfc3339(updated_ms) }}</updated>
-  {%- for (reach, entry) in entries %}
+  {%- for (reach, entry, peers_site) in entries %}
+  {%- let site = peers_site.as_deref().unwrap_or(feed.site.as_str()) %}
   <entry>
     <id>{{ entry.entry_id }}</id>
     <title>{{ entry.labelled_title() }}</title>
     <updated>{{ words::rfc3339(entry.heading.sent_ms) }}</updated>
     <summary>{{ entry.summary }}</summary>
-    <link rel="alternate" type="application/cap+xml" href="{{ feed.site }}/alerts/{{ reach }}/{{ entry.heading.name }}"/>
-    <link rel="related" type="text/html" href="{{ feed.site }}/reaches/{{ reach }}"/>
+    <link rel="alternate" type="application/cap+xml" href="{{ site }}/alerts/{{ reach }}/{{ entry.heading.name }}"/>
+    <link rel="related" type="text/html" href="{{ site }}/reaches/{{ reach }}"/>
   </entry>
   {%- endfor %}
 </feed>

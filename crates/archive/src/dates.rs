@@ -87,6 +87,11 @@ pub fn timestamp(time_ms: u64) -> Timestamp {
     time.unwrap_or(Timestamp::MAX)
 }
 
+/// Unix time of an HTTP header's date.
+pub fn http_date_ms(text: &str) -> Option<u64> {
+    jiff::fmt::rfc2822::parse(text).ok()?.timestamp().as_millisecond().try_into().ok()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -27,11 +27,11 @@ pub use archive::{Archive, Keyed, Status};
 pub use disk::DiskSpace;
 pub use http::{
     Cache, Limits, Origin, Refusal, Request, Ruling, STACK_BYTES, Segments, Server, ServerThread,
-    Sharing, in_parts, listen, runtime,
+    Sharing, in_parts, is_from_the_cache, listen, runtime,
 };
 
 pub use present::since_boot;
-pub use reports::{Finding, RECENT_REPORT_EPOCHS, ReportFiles};
+pub use reports::{Finding, RECENT_REPORT_EPOCHS, ReportFiles, SPARE_REPORT_EPOCHS};
 pub use store::snapshot;
 pub use store::{
     Conflict, MissedRun, Pages, Store, StoreError, read_all_that_can_be, upgrade_format,

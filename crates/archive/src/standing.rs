@@ -5,6 +5,9 @@
 //! its newest reading is unaccounted for. It is healthy once it then holds all the history that it
 //! is to keep, unless it was told to copy none.
 //!
+//! A station or witness also waits for the outcome of the epoch in which it started. That epoch may have
+//! been signed already, and all whom the node has heard may have lost the reading together with it.
+//!
 //! Both are reached once for each start: a reach that is in trouble later must not take its servers
 //! out of service. A reading's `time_ms` then tells its age.
 //!
@@ -12,13 +15,14 @@
 //! flood alerts have not kept up with the readings.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use basin_reading::{Epoch, ReachId};
 
-use crate::{Archive, lock};
+use crate::{Archive, lock, since_boot};
 
 /// An outcome may take so long after its deadline.
 const SLACK_MS: u64 = 1000;
@@ -29,6 +33,8 @@ const ALERTS_GRACE: Duration = Duration::from_secs(10);
 pub(crate) struct Standing {
     was_current: AtomicBool,
     was_whole: AtomicBool,
+    /// Of a station or witness, by the boot clock.
+    started_at: OnceLock<Duration>,
     faults: Mutex<BTreeMap<&'static str, String>>,
     alerts_good_until: Mutex<Option<Instant>>,
     process_fault: Mutex<Option<String>>,
@@ -84,9 +90,23 @@ impl Archive {
         if was_current.load(Relaxed) && !status.is_outside {
             return true;
         }
-        let is_current = status.caught_up && self.holds_all_since_latest();
+        let is_current =
+            status.caught_up && self.holds_all_since_latest() && self.holds_its_first_epoch();
         was_current.fetch_or(is_current, Relaxed);
         is_current
+    }
+
+    /// It will not be current before it has the outcome of the epoch that is running now.
+    pub fn await_the_running_epoch(&self) {
+        self.standing().started_at.get_or_init(since_boot);
+    }
+
+    fn holds_its_first_epoch(&self) -> bool {
+        self.standing().started_at.get().is_none_or(|started_at| {
+            let up_ms = since_boot().saturating_sub(*started_at).as_millis() as u64;
+            let first = self.schedule().epoch_at(self.present_ms().saturating_sub(up_ms));
+            self.holds_all_between_latest_and(first.saturating_add(1))
+        })
     }
 
     /// Whether it has been current since its start, though it may have left the roster since.
@@ -102,7 +122,7 @@ impl Archive {
         }
         let is_whole = was_whole.load(Relaxed)
             || status.copies_no_history
-            || self.holds_all_since(self.first_kept());
+            || self.holds_all(self.first_kept()..self.first_not_due());
         was_whole.fetch_or(is_whole, Relaxed);
         is_whole
             && !self.is_stranded()
@@ -127,7 +147,11 @@ impl Archive {
 
     /// Whether every epoch that is due after its newest reading is accounted for.
     pub fn holds_all_since_latest(&self) -> bool {
-        self.holds_all_since(self.store().newest_signed().map_or(0, |(epoch, _)| epoch))
+        self.holds_all_between_latest_and(self.first_not_due())
+    }
+
+    pub(crate) fn holds_all_between_latest_and(&self, end: Epoch) -> bool {
+        self.holds_all(self.store().newest_signed().map_or(0, |(epoch, _)| epoch)..end)
     }
 
     /// Whether it is in touch, and still copying the history that it is to keep.
@@ -139,9 +163,9 @@ impl Archive {
         self.schedule().epoch_at(self.present_ms().saturating_sub(SLACK_MS))
     }
 
-    fn holds_all_since(&self, oldest: Epoch) -> bool {
+    fn holds_all(&self, epochs: Range<Epoch>) -> bool {
         let Some(keyed) = self.keyed() else { return false };
-        let due = oldest.max(keyed.first_epoch)..=self.first_not_due().saturating_sub(1);
+        let due = epochs.start.max(keyed.first_epoch)..=epochs.end.saturating_sub(1);
         due.is_empty() || self.newest_owed(due).is_none()
     }
 }

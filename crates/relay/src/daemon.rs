@@ -165,6 +165,7 @@ impl Relay {
             self.upkeep.add_reach(reach.archive.clone(), reach.known_rosters());
             tasks.spawn(follow::supervise(reach.clone()));
             tasks.spawn(crate::present::run(reach.clone()));
+            tasks.spawn(crate::present::limit_the_time(reach.clone(), self.config.peers.clone()));
             tasks.spawn(crate::seek::run(reach.clone(), charter_path.clone()));
             tasks.spawn(crate::reports::keep_saving(reach.clone()));
             let kept =
@@ -203,6 +204,10 @@ impl Relay {
         if let Some(settings) = settings.clone() {
             let residents = Residents::new(settings, &config.http, &self.alerts, self.archives());
             server = server.routes(residents.routes());
+            for peer in &config.peers {
+                let (client, borrower) = (self.services.client.clone(), residents.borrower());
+                alerting.spawn(crate::peers::borrow_alerts(client, peer.clone(), borrower));
+            }
             alerting.spawn(residents.watch());
         } else {
             self.archives().iter().for_each(|it| it.set_alerts_good_until(None));

@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use basin_archive::Status;
 use basin_archive::wire::{Encoded, EventJson, NO_READING_YET, OutcomeJson, ProofJson, Verdict};
-use basin_archive::{RECENT_REPORT_EPOCHS, Status};
 use basin_reading::{ChainPosition, Outcome, Roster};
+use futures_util::future::join;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -18,7 +19,7 @@ use crate::bridge;
 use crate::client::{ClientError, Event};
 use crate::mend;
 use crate::reach::{Fault, Reach, lock};
-use crate::{ReportedEvents, reports};
+use crate::{ReportedEvents, report_gaps, reports, voucher};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 const OPEN_TIMEOUT: Duration = Duration::from_secs(4);
@@ -30,15 +31,16 @@ const SPARE_EVENTS: u64 = 16;
 const EVENTS_PER_PERIOD: u64 = 2;
 /// Servers send every epoch within so long of its deadline.
 const EVENT_SLACK_MS: u64 = 1000;
-/// The first to give its newest reading may lie, so the others get this long to give theirs.
-const HEAD_START: Duration = Duration::from_secs(1);
+/// How long a greeting waits for the reports and the voucher that go with the newest reading.
+const EVIDENCE_WAIT: Duration = Duration::from_secs(1);
 
 /// What the sources have told since the start. Rosters name them, which bounds it.
 #[derive(Default)]
 pub struct Told {
-    /// Those that have caught up and given their newest reading, and when the first did.
+    /// Those that have caught up and given their newest reading.
     greeted: BTreeSet<String>,
-    first_greeted: Option<Instant>,
+    /// A quorum has signed that the relay lacks no newer reading, so one source is enough.
+    is_confirmed: bool,
     /// Those that opened a stream when they were last asked. Before the founding it carries nothing.
     answering: BTreeSet<String>,
     /// Those that have shown more than a reach before its founding has, whether or not it could be used.
@@ -65,8 +67,8 @@ pub async fn supervise(reach: Arc<Reach>) {
 async fn attend(reach: Arc<Reach>, source: String) {
     tokio::select! {
         () = follow(&reach, &source) => {}
-        () = crate::voucher::run(&reach, &source) => {}
-        () = crate::report_gaps::fill(&reach, &source, RECENT_REPORT_EPOCHS) => {}
+        () = voucher::run(&reach, &source) => {}
+        () = report_gaps::fill_from_a_witness(&reach, &source) => {}
         _ = async { tokio::join!(greet(&reach, &source), mend::run(&reach, &source)) } => {}
     }
 }
@@ -105,8 +107,7 @@ fn status(reach: &Reach, told: &Told) -> Status {
     if heard < one_honest {
         status.warnings.push("the relay hears so few witnesses that all of them may lie".into());
     }
-    status.caught_up = told.greeted.len() >= one_honest
-        || told.first_greeted.is_some_and(|first| first.elapsed() >= HEAD_START);
+    status.caught_up = told.greeted.len() >= one_honest || told.is_confirmed;
     status.is_cut_off = could_sign_without(roster, heard);
     status
 }
@@ -234,10 +235,17 @@ async fn greet(reach: &Arc<Reach>, source: &str) {
         rest_after(fault, reach, source, retry).await;
         retry = SLOWEST_RETRY.min(retry * 2);
     }
-    let mut told = lock(&reach.told);
-    told.greeted.insert(source.to_owned());
-    told.first_greeted.get_or_insert_with(Instant::now);
-    reach.archive.publish_status(status(reach, &told));
+    lock(&reach.told).greeted.insert(source.to_owned());
+    publish_status(reach);
+    loop {
+        sleep(REVIEW_EVERY).await;
+        if reach.archive.status().caught_up {
+            return;
+        }
+        let is_confirmed = reach.archive.confirm_latest().await;
+        lock(&reach.told).is_confirmed |= is_confirmed;
+        publish_status(reach);
+    }
 }
 
 async fn take_latest(reach: &Arc<Reach>, source: &str) -> Result<(), Fault> {
@@ -248,7 +256,9 @@ async fn take_latest(reach: &Arc<Reach>, source: &str) -> Result<(), Fault> {
             // The stream brings the reading as well, so no level waits for this.
             let epochs = outcome.epoch.saturating_sub(1)..=outcome.epoch;
             if outcome.epoch <= reach.archive.open_epoch() {
-                timeout(HEAD_START, reports::fetch(reach, source, epochs)).await.ok();
+                let evidence =
+                    join(reports::fetch(reach, source, epochs), voucher::fetch(reach, source));
+                timeout(EVIDENCE_WAIT, evidence).await.ok();
             }
             let _turn = reach.turn.lock().await;
             admit_outcome(reach, EventJson { outcome, proof: None, clock_ms: None }).await

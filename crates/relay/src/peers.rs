@@ -7,16 +7,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use basin_residents::AlertMemory;
+use basin_residents::{AlertMemory, Borrower};
+use bytes::Bytes;
 use tokio::time::{sleep, timeout};
 
-use crate::client::ClientError;
+use crate::client::{Client, ClientError};
 use crate::follow::{admit, rest_after};
 use crate::mend;
 use crate::reach::{Fault, Reach};
 use crate::{ReportedEvents, reports};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(8);
+const ALERTS_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY: Duration = Duration::from_secs(1);
 /// A peer that floods is read no faster than this. An honest one sends one outcome a period.
 const EVENT_PAUSE: Duration = Duration::from_millis(10);
@@ -31,22 +33,38 @@ pub async fn run(reach: Arc<Reach>, peer: String, report_epochs: u64) {
     tokio::join!(
         follow,
         mend::fill_gaps(&reach, &peer),
-        crate::report_gaps::fill(&reach, &peer, report_epochs)
+        crate::report_gaps::fill(&reach, &peer, 1..report_epochs, None)
     );
 }
 
 /// While a warning stands here, it keeps asking which stands at the peer. Never returns.
 pub async fn hear_warnings(reach: Arc<Reach>, peer: String, alerts: AlertMemory) {
     let id = reach.archive.reach();
+    alerts.hear(id, &peer, &[]);
     loop {
-        if alerts.has_warning(id)
-            && let Ok(answer) =
-                reach.services.client.get(&peer, &format!("/alerts/{id}/standing")).await
-        {
-            alerts.hear(id, &peer, &answer.body);
+        if alerts.has_warning(id) {
+            let answer = ask(&reach.services.client, &peer, format!("/alerts/{id}/standing")).await;
+            alerts.hear(id, &peer, &answer);
         }
         sleep(RETRY).await;
     }
+}
+
+/// Keeps asking a peer for the alerts of the reaches that this relay cannot vouch for. Never returns.
+pub async fn borrow_alerts(client: Client, peer: String, borrower: Borrower) {
+    loop {
+        for id in borrower.lacking() {
+            borrower.take(id, &peer, &ask(&client, &peer, format!("/alerts/{id}/entries")).await);
+            sleep(EVENT_PAUSE).await;
+        }
+        sleep(RETRY).await;
+    }
+}
+
+/// Empty, if the peer gives no answer in time.
+async fn ask(client: &Client, peer: &str, path: String) -> Bytes {
+    let answer = timeout(ALERTS_TIMEOUT, client.get(peer, &path)).await;
+    answer.ok().and_then(Result::ok).map(|it| it.body).unwrap_or_default()
 }
 
 async fn listen(reach: &Arc<Reach>, peer: &str) -> Result<(), Fault> {

@@ -7,14 +7,21 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use basin_archive::dates::http_date_ms;
+use basin_archive::since_boot;
 use basin_archive::wire::PresentJson;
 use basin_reading::{Nonce, SignedPresent};
 use futures_util::future::join_all;
-use tokio::time::sleep;
+use hyper::header::DATE;
+use tokio::time::{sleep, timeout};
 
 use crate::reach::{Reach, lock};
 
 const RETRY: Duration = Duration::from_millis(500);
+const DATE_WAIT: Duration = Duration::from_secs(1);
+const DATES_EVERY: Duration = Duration::from_secs(5);
+/// A `Date` is rounded down to the second, and a server reuses it for a second.
+const DATE_LAG_MS: u64 = 2000;
 
 pub async fn run(reach: Arc<Reach>) {
     let (mut question, favourite) = (reach.archive.question(), Mutex::new(None));
@@ -56,5 +63,27 @@ async fn keep_asking(
             archive.record_answer(nonce, answer);
         }
         sleep(RETRY).await;
+    }
+}
+
+/// Alerts must be dated though no quorum tells the time. Of two witnesses or peers one is honest, so it is
+/// no later than the latest `Date` of their answers. Returns once a quorum has told it.
+pub async fn limit_the_time(reach: Arc<Reach>, peers: Vec<String>) {
+    let (archive, path) = (&reach.archive, reach.path("key.pem"));
+    let most_ms = async |server: String| {
+        let answer =
+            timeout(DATE_WAIT, reach.services.client.get(&server, &path)).await.ok()?.ok()?;
+        Some(http_date_ms(answer.headers.get(DATE)?.to_str().ok()?)? + DATE_LAG_MS)
+    };
+    sleep(RETRY).await;
+    while !archive.knows_the_time() {
+        let (asked_at, mut servers) = (since_boot(), reach.sources());
+        servers.extend(peers.iter().cloned());
+        let told =
+            Vec::from_iter(join_all(servers.into_iter().map(&most_ms)).await.into_iter().flatten());
+        if told.len() >= reach.newest_roster().witness_quorum().one_honest().max(2) {
+            told.into_iter().max().inspect(|it| archive.limit_the_time(*it, asked_at));
+        }
+        sleep(DATES_EVERY).await;
     }
 }

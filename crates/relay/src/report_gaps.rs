@@ -6,8 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use basin_archive::wire::MAX_REPORT_EPOCHS_PER_ANSWER;
-use basin_archive::{Finding, RECENT_REPORT_EPOCHS, ReportFiles};
+use basin_archive::{Finding, RECENT_REPORT_EPOCHS, ReportFiles, SPARE_REPORT_EPOCHS};
 use basin_reading::Epoch;
+use futures_util::future::OptionFuture;
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -19,17 +21,29 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 const RETRY: Duration = Duration::from_secs(5);
 const LIST_EVERY: Duration = Duration::from_secs(600);
 
-/// Asks a source, which keeps reports for so many epochs, once for each epoch that lacks some here.
+/// The newest reports wait behind no older ones. Those are fetched for one reach at a time, so that they
+/// hold up no outcomes either. It never returns.
+pub async fn fill_from_a_witness(reach: &Arc<Reach>, witness: &str) {
+    let (spare, turns) =
+        (RECENT_REPORT_EPOCHS..SPARE_REPORT_EPOCHS, reach.services.report_turns.of(witness));
+    tokio::join!(
+        fill(reach, witness, 1..spare.start, None),
+        fill(reach, witness, spare, Some(&turns))
+    );
+}
+
+/// Asks a source once for each epoch that lacks some reports here, when its age in epochs is in this range.
 /// It never returns.
-pub async fn fill(reach: &Arc<Reach>, source: &str, kept_epochs: u64) {
+pub async fn fill(reach: &Arc<Reach>, source: &str, ages: Range<u64>, turns: Option<&Semaphore>) {
     let period = Duration::from_millis(reach.archive.schedule().period_ms);
     let (mut next, mut known) = (0, reach.newest_roster());
-    // The last run may have ended while the reports of an epoch were coming.
+    // The last run may have ended while the reports of an epoch were coming. Of the time since, the
+    // first source to answer may leave some out.
     let (stopped, started) = (reach.archive.newest(0..=Epoch::MAX), reach.archive.open_epoch());
-    let mut doubted = stopped.map_or(0..0, |it| it..started.min(it.saturating_add(2)) + 1);
+    let mut doubted = stopped.map_or(0..0, |it| it..started.saturating_add(1));
     loop {
         let open = reach.archive.open_epoch();
-        let end = open.saturating_sub(1);
+        let end = open.saturating_sub(ages.start);
         // Reports that the disk refuses are soon dropped from memory, so they must not close a gap.
         let can_save = lock(&reach.unsaved).is_none();
         let Some(first_epoch) = reach.archive.earliest_epoch().filter(|_| can_save) else {
@@ -44,8 +58,11 @@ pub async fn fill(reach: &Arc<Reach>, source: &str, kept_epochs: u64) {
             doubted = if next < doubted.end { since.min(doubted.start) } else { since }..open + 1;
             (next, known) = (next.min(since), rosters.newest().clone());
         }
-        next = next.min(end).max(first_epoch).max(open.saturating_sub(kept_epochs));
-        match fill_first_gaps(reach, source, next..end, doubted.clone()).await {
+        next = next.min(end).max(first_epoch).max(open.saturating_sub(ages.end));
+        let turn = OptionFuture::from(turns.map(Semaphore::acquire)).await;
+        let filled = fill_first_gaps(reach, source, next..end, doubted.clone()).await;
+        drop(turn);
+        match filled {
             Ok(Some(after)) => next = after,
             Ok(None) => {
                 next = end;

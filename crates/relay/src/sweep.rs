@@ -22,13 +22,17 @@ pub const WINDOWS_AT_ONCE: usize = 4;
 /// A source heeds another's claim until it has itself got so much further.
 const PATIENCE_WINDOWS: u64 = 48;
 
-/// For each source, the queue in which all reaches wait to fetch a window.
-#[derive(Clone, Default)]
-pub struct Turns(Arc<Mutex<BTreeMap<String, Arc<Semaphore>>>>);
+/// For each source, the queue in which all reaches wait to fetch from it, so many at once.
+#[derive(Clone)]
+pub struct Turns(Arc<Mutex<BTreeMap<String, Arc<Semaphore>>>>, usize);
 
 impl Turns {
+    pub fn new(at_once: usize) -> Self {
+        Self(Arc::default(), at_once)
+    }
+
     pub fn of(&self, source: &str) -> Arc<Semaphore> {
-        let new = || Semaphore::new(WINDOWS_AT_ONCE).into();
+        let new = || Semaphore::new(self.1).into();
         lock(&self.0).entry(source.into()).or_insert_with(new).clone()
     }
 }

@@ -21,7 +21,7 @@ pub async fn run(reach: &Arc<Reach>, source: &str) {
     }
 }
 
-async fn fetch(reach: &Arc<Reach>, source: &str) -> Result<(), Fault> {
+pub async fn fetch(reach: &Arc<Reach>, source: &str) -> Result<(), Fault> {
     if !reach.lacks_voucher() {
         return Ok(());
     }

@@ -26,8 +26,8 @@ use basin_reading::ReachId;
 use futures_util::future::join_all;
 use tokio::sync::watch;
 
-pub use crate::alerts::AlertMemory;
-use crate::alerts::{Feed, Given, Task};
+pub use crate::alerts::{AlertMemory, Borrower};
+use crate::alerts::{Borrowed, Feed, Given, Task};
 pub use crate::config::{AlertStatus, Config, Issuer, Place, ResponseType, Severity, Stage};
 
 #[derive(Debug, thiserror::Error)]
@@ -69,13 +69,18 @@ impl Residents {
         let listed_at = |id: &ReachId| config.reaches.iter().position(|it| it.reach == *id);
         downstream.sort_by_cached_key(|it| listed_at(&it.reach).unwrap_or(usize::MAX));
         let areas = page::divide(downstream);
+        let unopened =
+            config.reaches.iter().filter(|it| !reaches.contains_key(&it.reach)).cloned().collect();
         let feed = config.alerts.map(|issuer| Feed::new(issuer, http));
         let task = |reach: &Reach| Task::open(reach.clone(), &config.title, feed.as_ref(), memory);
         let tasks = reaches.values().map(task).collect();
-        Self {
-            tasks,
-            basin: Arc::new(Basin { title: config.title, feed, reaches, areas, alerts_revision }),
-        }
+        let (title, borrowed) = (config.title, Borrowed::default());
+        let basin = Basin { title, feed, reaches, unopened, borrowed, areas, alerts_revision };
+        Self { tasks, basin: basin.into() }
+    }
+
+    pub fn borrower(&self) -> Borrower {
+        Borrower(self.basin.clone())
     }
 
     pub fn routes(&self) -> Router {
@@ -93,6 +98,9 @@ struct Basin {
     title: String,
     feed: Option<Feed>,
     reaches: BTreeMap<ReachId, Reach>,
+    /// Those that the settings name, and that the relay could not open.
+    unopened: Vec<Place>,
+    borrowed: Borrowed,
     /// The reaches of each overview, from source to mouth.
     areas: Vec<Vec<ReachId>>,
     alerts_revision: Arc<AtomicU64>,

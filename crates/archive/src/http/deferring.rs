@@ -23,7 +23,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, VIA};
-use axum::http::{HeaderValue, StatusCode};
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use basin_reading::ReachId;
@@ -45,13 +45,18 @@ const RECHECK: Duration = Duration::from_secs(2);
 /// While no relay is current, each stream is opened again so often.
 const RECHECK_LATER: Duration = Duration::from_secs(15);
 
+/// Whether a request with these headers says that it comes from the shipped cache.
+pub fn is_from_the_cache(request: &HeaderMap) -> bool {
+    request.get(VIA).is_some_and(|it| it == SHIPPED_CACHE)
+}
+
 pub async fn defer_if_behind(
     State(api): State<Arc<Api>>,
     request: Request,
     next: Next,
 ) -> Response {
-    let is_a_caches_alert = request.uri().path().starts_with("/alerts/")
-        && request.headers().get(VIA).is_some_and(|it| it == SHIPPED_CACHE);
+    let is_a_caches_alert =
+        request.uri().path().starts_with("/alerts/") && is_from_the_cache(request.headers());
     let mut response = answer_or_defer(api, request, next).await;
     // nginx would apply this header to the next relay's answer too, and so store nothing.
     if response.status() == StatusCode::FORBIDDEN

@@ -12,7 +12,6 @@ use axum::extract::{FromRequestParts, State};
 use axum::http::StatusCode;
 use axum::http::header::{CONTENT_TYPE, HOST};
 use axum::http::request::Parts;
-use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use basin_reading::{Degrees, Epoch, Outcome};
@@ -20,8 +19,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::answer::{Answer, Cache, Params, Reach, Refusal, parse_time};
-use super::deferring::with_gaps_if;
-use super::history::{Step, newest_lacking, next_step, past};
+use super::history::{Step, newest_lacking, next_step, past, refusal_for_lack};
 use super::turns::in_fallible_parts;
 use super::{Api, Sharing};
 use crate::Archive;
@@ -253,12 +251,7 @@ async fn series(archive: Archive, query: &Query) -> Answer {
     let mut epochs = past(&archive, asked_epochs(&archive, query.datetime.as_deref())?).await?;
     while let Some(epoch) = newest_lacking(&archive, &epochs) {
         if epoch < archive.first_not_due() {
-            let time = timestamp(archive.schedule().tick_ms(epoch));
-            let refusal = Refusal::unavailable(format!(
-                "this relay lacks outcomes of that span, the newest at {time:.3}. Ask another, or ask for \
-                 history.csv, which marks them"
-            ));
-            return Ok(with_gaps_if(true, refusal.into_response()));
+            return Ok(refusal_for_lack(&archive, epoch, "ask for history.csv"));
         }
         epochs.end = epoch;
     }

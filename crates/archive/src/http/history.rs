@@ -1,18 +1,24 @@
 //! A reach's history between two times, as CSV of any length.
+//!
+//! With `step` it has only signed rows, and a step without a row has no reading. So a relay that cannot
+//! tell which reading of some step is the first refuses, unless the client has asked for `unknown` rows.
 
 use std::fmt::{self, Write};
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
 use basin_reading::{Epoch, Outcome};
 use serde::Deserialize;
 
+use super::Api;
 use super::answer::{Answer, Cache, Params, Reach, Refusal, Span, keyed, parse_step};
 use super::deferring::with_gaps_if;
-use super::outcomes::require_current;
-use super::{Api, in_parts};
+use super::outcomes::{fetch, require_current};
+use super::turns::in_fallible_parts;
 use crate::dates::timestamp;
 use crate::wire::text::Text;
 use crate::wire::{OutcomeJson, Verdict};
@@ -47,21 +53,55 @@ pub async fn past(archive: &Archive, epochs: Range<Epoch>) -> Result<Range<Epoch
     Ok(epochs.start.max(keyed(archive)?.first_epoch)..end)
 }
 
+#[derive(Deserialize)]
+pub struct Marks {
+    #[serde(default)]
+    unknown: UnknownRows,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum UnknownRows {
+    #[default]
+    No,
+    Yes,
+}
+
 pub async fn csv(
     State(api): State<Arc<Api>>,
     Reach(archive): Reach,
     Params(span): Params<Span>,
     Params(step): Params<Step>,
+    Params(Marks { unknown }): Params<Marks>,
 ) -> Answer {
     api.require_relay()?;
     let (asked, step_ms) = (span.times()?.epochs(archive.schedule()), step.ms()?);
     let file = format!("attachment; filename=\"{}-history.csv\"", archive.reach());
     let headers = [(CONTENT_TYPE, "text/csv; charset=utf-8".into()), (CONTENT_DISPOSITION, file)];
     let epochs = past(&archive, asked).await?;
-    let has_gaps = newest_lacking(&archive, &epochs).is_some();
-    let rows =
-        [HEADER.into()].into_iter().chain(Rows { epochs, archive, step_ms, in_doubt_until: 0 });
-    Ok(with_gaps_if(has_gaps, Cache::Never.on((headers, in_parts(rows)))))
+    let unknown = step_ms.map_or(UnknownRows::Yes, |_| unknown);
+    // An epoch that has only just ended may be left out, unless a later reading would pass for its step's first.
+    let not_due = archive.first_not_due().max(archive.latest().map_or(0, |it| it.epoch));
+    let rows = Rows { epochs, archive, step_ms, unknown, in_doubt_until: 0, not_due };
+    if let Some(epoch) = rows.unmarked_doubt().await {
+        fetch(&api, &rows.archive, epoch..=epoch).await;
+        if let Some(epoch) = rows.unmarked_doubt().await {
+            return Ok(refusal_for_lack(&rows.archive, epoch, "add unknown=yes"));
+        }
+    }
+    let has_gaps =
+        unknown == UnknownRows::Yes && newest_lacking(&rows.archive, &rows.epochs).is_some();
+    let body = in_fallible_parts([Ok(HEADER.into())].into_iter().chain(rows));
+    Ok(with_gaps_if(has_gaps, Cache::Never.on((headers, body))))
+}
+
+/// `advice` says how to get an answer that marks what is lacking.
+pub fn refusal_for_lack(archive: &Archive, epoch: Epoch, advice: &str) -> Response {
+    let time = timestamp(archive.schedule().tick_ms(epoch));
+    let refusal = Refusal::unavailable(format!(
+        "this relay lacks outcomes of that span, as at {time:.3}. Ask another, or {advice}, which marks them"
+    ));
+    with_gaps_if(true, refusal.into_response())
 }
 
 /// The newest of these epochs that may have a reading which the archive does not hold.
@@ -77,15 +117,44 @@ pub fn next_step(archive: &Archive, epoch: Epoch, step_ms: u64) -> Epoch {
 }
 
 /// The rows that are left, a part at a time.
+#[derive(Clone)]
 struct Rows {
     archive: Archive,
     epochs: Range<Epoch>,
     step_ms: Option<u64>,
     /// The end of the last step that has had an `unknown` row.
     in_doubt_until: Epoch,
+    unknown: UnknownRows,
+    not_due: Epoch,
 }
 
 impl Rows {
+    /// An epoch that may have its step's first reading, and that the rows can neither give nor mark.
+    async fn unmarked_doubt(&self) -> Option<Epoch> {
+        let step_ms = self.step_ms.filter(|_| self.unknown == UnknownRows::No)?;
+        let (schedule, mut left) = (self.archive.schedule(), self.epochs.clone());
+        while let Some(gap) = newest_lacking(&self.archive, &left) {
+            let before_ms = (schedule.tick_ms(gap) / step_ms * step_ms).checked_sub(1);
+            left.end = before_ms.map_or(0, |it| schedule.epoch_at(it) + 1).clamp(left.start, gap);
+            let mut step = Self { epochs: left.end..gap + 1, ..self.clone() };
+            while !step.epochs.is_empty() {
+                if let Some(&(epoch, None)) = step.read_steps(step_ms).first() {
+                    return Some(epoch);
+                }
+                tokio::task::yield_now().await;
+            }
+        }
+        None
+    }
+
+    /// Of an epoch without an outcome. One that a page leaves undecided may never get any, and must not
+    /// have its span refused for good.
+    fn casts_doubt(&self, epoch: Epoch) -> bool {
+        (self.in_doubt_until..self.not_due).contains(&epoch)
+            && (self.unknown == UnknownRows::Yes
+                || self.archive.newest_owed(epoch..=epoch).is_some())
+    }
+
     fn read(&mut self, most: u64) -> impl Iterator<Item = (Epoch, Option<Outcome>)> + use<> {
         let taken = self.epochs.start..=self.epochs.end.min(self.epochs.start + most) - 1;
         self.epochs.start = taken.end() + 1;
@@ -96,13 +165,12 @@ impl Rows {
     /// The first unknown epoch before that reading has a row too, since it may be the true first.
     fn read_steps(&mut self, step_ms: u64) -> Vec<(Epoch, Option<Outcome>)> {
         let (mut firsts, mut spent, mut at_once) = (Vec::new(), 0, 1);
-        let not_due = self.archive.first_not_due();
         while spent < PART_ROWS && !self.epochs.is_empty() {
             spent += at_once;
             let first = self.read(at_once).find(|(epoch, outcome)| match outcome {
                 Some(Outcome::Signed { .. }) => true,
                 Some(Outcome::Missed) => false,
-                None => (self.in_doubt_until..not_due).contains(epoch),
+                None => self.casts_doubt(*epoch),
             });
             at_once = if first.is_some() { 1 } else { 4 * at_once };
             let end_of_step = |epoch| next_step(&self.archive, epoch, step_ms);
@@ -120,9 +188,9 @@ impl Rows {
 }
 
 impl Iterator for Rows {
-    type Item = String;
+    type Item = io::Result<String>;
 
-    fn next(&mut self) -> Option<String> {
+    fn next(&mut self) -> Option<Self::Item> {
         let outcomes = match self.step_ms {
             _ if self.epochs.is_empty() => return None,
             Some(step_ms) => self.read_steps(step_ms),
@@ -130,9 +198,12 @@ impl Iterator for Rows {
         };
         let mut text = String::new();
         for (epoch, outcome) in outcomes {
+            if outcome.is_none() && self.unknown == UnknownRows::No {
+                return Some(Err(io::Error::other("an outcome cannot be read")));
+            }
             write_row(&mut text, self.archive.json(epoch, outcome)).expect("a string has room");
         }
-        Some(text)
+        Some(Ok(text))
     }
 }
 

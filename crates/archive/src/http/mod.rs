@@ -38,6 +38,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot};
 
 pub use self::answer::{Cache, Refusal, Segments};
 pub use self::connections::listen;
+pub use self::deferring::is_from_the_cache;
 use self::memory::AnswerMemory;
 pub use self::origin::Origin;
 use self::shared::SharedAnswers;

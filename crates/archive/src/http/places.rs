@@ -3,6 +3,9 @@
 //! Of those that wait, the origin that holds the fewest goes first, and whichever holds the most
 //! gives one up. So a few hostile hosts cannot lock out a relay or an operator. Streams have places
 //! of their own, which requests and idle connections never take.
+//!
+//! A crowd of many addresses could still take every stream. Dams and relays ask for reports with theirs,
+//! which the public has no use for. So some places are *reserved* for such streams, and the rest give way.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +15,11 @@ use tokio::time::Instant;
 
 use super::Limits;
 use super::origin::Origin;
+
+/// One stream in so many may have a reserved place.
+const RESERVED_ONE_IN: usize = 16;
+/// So many origins always find room there.
+const LEAST_RESERVED_ORIGINS: usize = 32;
 
 /// Names a connection. Those of one origin sort by age.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -114,17 +122,24 @@ pub struct Places {
     pub limits: Limits,
     asking: Pool<AbortHandle>,
     streaming: Pool<AbortHandle>,
+    reserved: Pool<AbortHandle>,
     /// The streams that carry reports, and so take more memory.
     with_reports: BTreeSet<Ticket>,
 }
 
 impl Places {
     pub fn new(limits: Limits) -> Self {
-        Self { limits, asking: Pool::new(), streaming: Pool::new(), with_reports: BTreeSet::new() }
+        Self {
+            limits,
+            asking: Pool::new(),
+            streaming: Pool::new(),
+            reserved: Pool::new(),
+            with_reports: BTreeSet::new(),
+        }
     }
 
     pub fn is_full(&self) -> bool {
-        let (asking, streaming) = (self.asking.len, self.streaming.len);
+        let (asking, streaming) = (self.asking.len, self.streaming.len + self.reserved.len);
         asking + streaming >= self.limits.connections || asking >= self.limits.requests()
     }
 
@@ -139,7 +154,9 @@ impl Places {
 
     pub fn release(&mut self, ticket: Ticket) -> Option<AbortHandle> {
         self.with_reports.remove(&ticket);
-        self.asking.remove(ticket).or_else(|| self.streaming.remove(ticket))
+        [&mut self.asking, &mut self.streaming, &mut self.reserved]
+            .into_iter()
+            .find_map(|it| it.remove(ticket))
     }
 
     pub fn evict(&mut self, ticket: Ticket) {
@@ -148,20 +165,26 @@ impl Places {
         }
     }
 
-    /// Whether the connection may become a stream. It displaces another only if that leaves the
-    /// other's origin with at least as many as its own.
+    /// Whether the connection may become a stream. Unless it gets a reserved place, it displaces another
+    /// only if that leaves the other's origin with at least as many as its own.
     pub fn begin_stream(&mut self, ticket: Ticket, with_reports: bool) -> bool {
-        while !self
-            .limits
-            .fit(self.streaming.len + 1, self.with_reports.len() + usize::from(with_reports))
-        {
+        let most = self.limits.streams() / RESERVED_ONE_IN;
+        let is_reserved = with_reports
+            && self.reserved.len < most
+            && self.reserved.held_by(ticket.origin) < most.div_ceil(LEAST_RESERVED_ORIGINS);
+        while !self.limits.fit(
+            self.streaming.len + self.reserved.len + 1,
+            self.with_reports.len() + usize::from(with_reports),
+        ) {
             let held_by = |ticket: &Ticket| self.streaming.held_by(ticket.origin);
-            let richer = |other: &Ticket| held_by(other) > held_by(&ticket) + 1;
-            let Some(displaced) = self.streaming.first_to_go().filter(richer) else { return false };
+            let gives_way = |other: &Ticket| is_reserved || held_by(other) > held_by(&ticket) + 1;
+            let Some(displaced) = self.streaming.first_to_go().filter(gives_way) else {
+                return false;
+            };
             self.evict(displaced);
         }
         let Some(task) = self.asking.remove(ticket) else { return false };
-        self.streaming.insert(ticket, task);
+        if is_reserved { &mut self.reserved } else { &mut self.streaming }.insert(ticket, task);
         self.with_reports.extend(with_reports.then_some(ticket));
         true
     }
@@ -225,5 +248,28 @@ mod tests {
         let places = filled_with(&[operators, strangers(1), strangers(2)]);
         assert_eq!(places.in_the_way(), Some(strangers(1)));
         assert_eq!(filled_with(&[operators, strangers(1)]).in_the_way(), Some(operators));
+    }
+
+    /// Whether a dam gets two streams, and keeps them, while each of a crowd's addresses asks for one.
+    fn serves_a_dam_in_a_crowd(with_reports: bool) -> bool {
+        let crowd = Vec::from_iter((0..1000).map(|it| ticket(&format!("2001:db8:{it:x}::1"), it)));
+        let dams = [1000, 1001].map(|it| ticket(OPERATOR, it));
+        let mut places = filled_with(&[&crowd[..], &dams].concat());
+        let (early, late) = crowd.split_at(900);
+        let served = early.iter().filter(|it| places.begin_stream(**it, with_reports)).count();
+        assert_eq!(served, places.limits.streams());
+        dams.iter().all(|it| places.begin_stream(*it, true))
+            && !late.iter().any(|it| places.begin_stream(*it, with_reports))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_dam_gets_its_streams_though_the_public_has_taken_all() {
+        assert!(serves_a_dam_in_a_crowd(false));
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the dam gets no stream")]
+    async fn known_issue_a_crowd_that_poses_as_dams_keeps_none_out() {
+        assert!(serves_a_dam_in_a_crowd(true), "the dam gets no stream");
     }
 }

@@ -32,7 +32,7 @@ pub async fn run(api: &Api, archives: &[Archive]) {
 pub async fn roster(Reach(archive): Reach, headers: HeaderMap) -> Answer {
     let first_epoch = keyed(&archive)?.first_epoch;
     require_current(&archive)?;
-    let Some(confirmed) = archive.confirm().await else {
+    let Some(confirmed) = archive.confirm_patiently().await else {
         // After a 403 a cache tries the other relay, and holds nothing against this one.
         let is_a_caches = headers.contains_key(ONLY_IF_CURRENT);
         let status =

@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 use super::Api;
 use super::answer::{Answer, Cache, Params, Reach, Refusal, Span, parse_number, parse_step};
 use super::in_parts;
+use super::outcomes::require_current;
 use crate::wire::{MAX_REPORT_EPOCHS_PER_ANSWER, VoucherJson};
 use crate::{Archive, Finding};
 
@@ -29,13 +30,20 @@ fn keep_provable(reports: &mut Vec<SignedReport>, voucher: Option<&SignedVoucher
     }
 }
 
-async fn first_voucher(archive: &Archive, epoch: Epoch) -> Arc<SignedVoucher> {
-    loop {
-        match archive.voucher_at(epoch) {
-            Some(signed) => return signed,
-            None => sleep(VOUCHER_PATIENCE / 20).await,
+/// A relay that has caught up has asked its witnesses, so a voucher that it lacks may not exist.
+async fn await_voucher(
+    archive: &Archive,
+    epoch: Epoch,
+) -> Result<Option<Arc<SignedVoucher>>, Refusal> {
+    let comes = async {
+        while archive.voucher_at(epoch).is_none() {
+            sleep(VOUCHER_PATIENCE / 20).await;
         }
+    };
+    if timeout(VOUCHER_PATIENCE, comes).await.is_err() {
+        require_current(archive)?;
     }
+    Ok(archive.voucher_at(epoch))
 }
 
 pub async fn one(
@@ -51,7 +59,7 @@ pub async fn one(
     };
     let mut reports = archive.reports(epoch);
     json_of(&reports)?;
-    let voucher = timeout(VOUCHER_PATIENCE, first_voucher(&archive, epoch)).await.ok();
+    let voucher = await_voucher(&archive, epoch).await?;
     keep_provable(&mut reports, voucher.as_deref());
     timeout(SYNC_PATIENCE, archive.reports_synced()).await.ok();
     let mut json = json_of(&reports)?;
@@ -68,12 +76,19 @@ pub struct Choice {
 }
 
 pub async fn range(
+    State(api): State<Arc<Api>>,
     Reach(archive): Reach,
     Params(span): Params<Span>,
     Params(Choice { every, raw }): Params<Choice>,
 ) -> Answer {
     let every = parse_step("every", every.as_deref())?.unwrap_or(1);
     let epochs = span.epochs()?.step_by(every as usize).take(MAX_REPORT_EPOCHS_PER_ANSWER as usize);
+    if raw.is_none()
+        && api.is_relay()
+        && let Some(first) = epochs.clone().find(|it| !archive.reports(*it).is_empty())
+    {
+        await_voucher(&archive, first).await?;
+    }
     let synced = archive.recent_report_counts();
     if raw.is_none() {
         timeout(SYNC_PATIENCE, archive.reports_synced()).await.ok();

@@ -94,6 +94,7 @@ async fn look_after(api: Arc<Api>, archives: Vec<Archive>) {
         present::run(&api, &archives),
         stream::merge_reaches(&api, &archives),
         upkeep::run(&archives),
+        upkeep::save_spare_reports(&archives),
     );
 }
 

@@ -28,6 +28,26 @@ pub async fn run(archives: &[Archive]) {
     }
 }
 
+/// At a witness. It takes one reach at a time, so a disk that stalls holds one thread.
+pub async fn save_spare_reports(archives: &[Archive]) {
+    const EVERY: Duration = Duration::from_secs(1);
+    let (keepers, mut was_failing) =
+        (Vec::from_iter(archives.iter().filter(|it| it.has_spare_reports())), false);
+    while !keepers.is_empty() {
+        tokio::time::sleep(EVERY).await;
+        let mut failure = None;
+        for archive in &keepers {
+            failure =
+                aside(archive, |it| it.renew_spare_reports().err()).await.flatten().or(failure);
+        }
+        if let (false, Some(error)) =
+            (std::mem::replace(&mut was_failing, failure.is_some()), failure)
+        {
+            tracing::warn!(%error, "no reports are kept for relays that are away");
+        }
+    }
+}
+
 /// A disk that stalls must not keep the server from answering.
 async fn aside<T: Send + 'static>(
     archive: &Archive,

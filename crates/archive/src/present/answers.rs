@@ -11,7 +11,7 @@ use basin_reading::{Epoch, NodeKey, Nonce, Present, Roster, SignedPresent};
 use crate::Archive;
 
 /// Right clocks that are read in one round differ by less.
-const CLOCKS_AGREE_MS: u64 = 750;
+pub const CLOCKS_AGREE_MS: u64 = 750;
 
 #[derive(Clone, Default)]
 pub struct Answers {
@@ -26,6 +26,8 @@ pub(crate) struct Confirmed {
     pub roster: Arc<Roster>,
     /// Honest witnesses' clocks lie on both sides of it.
     pub time_ms: u64,
+    /// Of all the witnesses that count.
+    pub clocks_ms: Vec<u64>,
     /// This epoch and all later ones had no outcome, and were not past their deadlines.
     pub first_open: Epoch,
     /// Further answers cannot come, or could at best spare a client the wait for the running epoch.
@@ -61,7 +63,7 @@ impl Answers {
         let earliest = archive.newest(0..=Epoch::MAX).max(archive.earliest_epoch()).unwrap_or(0);
         let slowest_ms = self.by_witness.values().map(|it| it.present.clock_ms).min()?;
         loop {
-            if let Some(confirmed) = self.count(&roster, newest_generation) {
+            if let Some(confirmed) = self.count(archive, &roster, newest_generation) {
                 let epoch = roster.schedule.epoch_at(confirmed.time_ms).max(earliest);
                 if archive.roster_at(epoch)?.generation == roster.generation {
                     // Before a reach's first epoch, a further answer could open no earlier one.
@@ -79,7 +81,12 @@ impl Answers {
 
     /// A witness that holds a roster which this server lacks confirms nothing. If it lies about that,
     /// it has only thrown its own answer away.
-    fn count(&self, roster: &Arc<Roster>, newest_generation: u64) -> Option<Confirmed> {
+    fn count(
+        &self,
+        archive: &Archive,
+        roster: &Arc<Roster>,
+        newest_generation: u64,
+    ) -> Option<Confirmed> {
         let (quorum, schedule) = (roster.witness_quorum(), roster.schedule);
         let given = roster.witnesses.iter().filter_map(|it| self.by_witness.get(&it.key));
         let mut counted: Vec<Present> =
@@ -90,10 +97,12 @@ impl Answers {
         counted.sort_by_key(|it| it.clock_ms);
         let time_ms = counted[(counted.len() - 1) / 2].clock_ms;
         // Two fast clocks are the middle of three, but not of four. Streams would follow them.
-        let is_time_agreed = time_ms - counted[0].clock_ms <= CLOCKS_AGREE_MS;
+        let is_time_agreed =
+            time_ms - counted[0].clock_ms <= CLOCKS_AGREE_MS && !archive.doubts_the_time(time_ms);
         let is_next_open = first_open <= schedule.epoch_at(time_ms).saturating_add(1);
         let is_complete =
             (is_time_agreed && is_next_open) || counted.len() == roster.witnesses.len();
-        Some(Confirmed { roster: roster.clone(), time_ms, first_open, is_complete })
+        let clocks_ms = counted.iter().map(|it| it.clock_ms).collect();
+        Some(Confirmed { roster: roster.clone(), time_ms, clocks_ms, first_open, is_complete })
     }
 }

@@ -22,8 +22,8 @@ use rand_core::{OsRng, RngCore};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use self::answers::Answers;
 pub(crate) use self::answers::Confirmed;
+use self::answers::{Answers, CLOCKS_AGREE_MS};
 use self::batch::Batch;
 use self::clock::Clock;
 pub use self::clock::since_boot;
@@ -34,6 +34,10 @@ const TRIES: u32 = 3;
 const LEAST_PATIENCE: Duration = Duration::from_millis(1500);
 /// Two round trips, since a question may have to wait for the round before its own, and as much again.
 const PATIENCE_DELTAS: u64 = 4;
+/// A cellular link stalls for up to 2 s, and a cache gives a relay 3 s.
+const STALL_PATIENCE: Duration = Duration::from_secs(1);
+/// A greater step forwards is borne out by an outcome within a period, if it is right.
+const DOUBTED_STEP_PERIODS: u64 = 2;
 /// A server that has been idle may run so many rounds back to back.
 const SAVED_ROUNDS: u32 = 20;
 /// The last few of them are for clients with a nonce, so that a dam does not wait behind a crowd.
@@ -113,7 +117,37 @@ impl Archive {
         self.confirm_open(Epoch::MAX).await
     }
 
-    /// The same, but while this epoch is in doubt it waits for the other witnesses too. One liar in
+    /// The same, but a server that has been in touch until now asks for longer. Its link may have stalled,
+    /// or the round before may have waited for a further witness.
+    pub(crate) async fn confirm_patiently(&self) -> Option<Confirmed> {
+        if !self.holds_all_since_latest() {
+            return self.confirm().await;
+        }
+        let keep_asking = async {
+            loop {
+                if let confirmed @ Some(_) = self.ask(None, Epoch::MAX).recv().await?.confirmed {
+                    return confirmed;
+                }
+            }
+        };
+        timeout(self.patience() + STALL_PATIENCE, keep_asking).await.ok()?
+    }
+
+    /// Whether a quorum of witnesses confirms that no reading newer than its latest is lacking.
+    pub async fn confirm_latest(&self) -> bool {
+        self.confirm().await.is_some_and(|it| self.holds_all_between_latest_and(it.first_open))
+    }
+
+    /// Until a quorum has told it the time, sets its time back to the most that this can be, if an
+    /// honest clock has shown at most `most_ms` since `asked_at`, by [`since_boot`].
+    pub fn limit_the_time(&self, most_ms: u64, asked_at: Duration) {
+        if !self.knows_the_time() && self.rounds().clock.now_ms() > most_ms {
+            self.rounds().clock.correct(most_ms, asked_at);
+            self.signal_change();
+        }
+    }
+
+    /// Like [`Archive::confirm`], but while this epoch is in doubt it waits for the other witnesses too. One liar in
     /// a quorum can cast that doubt, and must gain no more by it than by silence.
     pub(crate) async fn confirm_open(&self, coming: Epoch) -> Option<Confirmed> {
         let (mut replies, mut best) = (self.ask(None, coming), None);
@@ -194,7 +228,7 @@ impl Archive {
             let answers = Arc::new(self.gather(batch.root()).await);
             let confirmed = answers.confirm(self);
             match &confirmed {
-                Some(confirmed) => self.take_the_time(confirmed.time_ms, began),
+                Some(confirmed) => self.take_the_time(confirmed, began),
                 None if tries_left > 0 => continue,
                 None => {}
             }
@@ -215,7 +249,20 @@ impl Archive {
         is_confirmed
     }
 
-    fn take_the_time(&self, told_ms: u64, asked_at: Duration) {
+    /// Whether that is far ahead of its own time, which no outcome has shown to be slow.
+    fn doubts_the_time(&self, told_ms: u64) -> bool {
+        let (own_ms, schedule) = (self.rounds().clock.now_ms(), self.schedule());
+        told_ms.saturating_sub(own_ms) > schedule.period_ms.saturating_mul(DOUBTED_STEP_PERIODS)
+            && self.newest(0..=Epoch::MAX) <= Some(schedule.epoch_at(own_ms))
+    }
+
+    /// Streams cannot go back. So while any witness shares its time, it takes no step that it doubts.
+    fn take_the_time(&self, confirmed: &Confirmed, asked_at: Duration) {
+        let own_ms = self.rounds().clock.now_ms();
+        let leeway_ms = CLOCKS_AGREE_MS + since_boot().saturating_sub(asked_at).as_millis() as u64;
+        let stays = self.doubts_the_time(confirmed.time_ms)
+            && confirmed.clocks_ms.iter().any(|it| it.abs_diff(own_ms) <= leeway_ms);
+        let told_ms = if stays { own_ms } else { confirmed.time_ms };
         let moved_ms = self.rounds().clock.correct(told_ms, asked_at);
         let knew_it = self.rounds().knows_the_time.swap(true, Release);
         if moved_ms > SMALL_CORRECTION_MS || !knew_it {

@@ -1,9 +1,10 @@
 //! The stations' signed reports, which show how far a reading can be from the honest range.
 //!
-//! A witness holds those of the last few epochs, in memory. A relay also keeps them in files.
+//! Those of the last few epochs are in memory. A relay also keeps them in files, and so does a witness for a day.
 
 mod files;
 mod scale;
+mod spare;
 mod vouchers;
 
 use std::collections::BTreeMap;
@@ -14,16 +15,17 @@ use basin_reading::{Epoch, Member, Outcome, Roster, Scale, SignedReport, SignedV
 use tokio::sync::watch;
 
 pub use self::files::{Finding, ReportFiles};
+pub use self::spare::SPARE_REPORT_EPOCHS;
 use crate::wire::{OutcomeJson, ReportEventJson, ReportJson, ReportsJson};
 use crate::{Archive, StoreError, lock};
 
-/// So many epochs stay in memory. A relay that restarts within them loses no report.
+/// So many epochs stay in memory.
 pub const RECENT_REPORT_EPOCHS: u64 = 24;
 
 #[derive(Default)]
 pub(crate) struct Reports {
     recent: Mutex<BTreeMap<Epoch, Recent>>,
-    files: OnceLock<ReportFiles>,
+    files: OnceLock<(ReportFiles, Keeper)>,
     known_scale: scale::KnownScale,
     /// Apart from the archive's other changes, which wake every subscriber.
     arrivals: watch::Sender<()>,
@@ -31,6 +33,13 @@ pub(crate) struct Reports {
     syncs_wanted: watch::Sender<u64>,
     /// How many of them a sync has been tried for.
     syncs_tried: watch::Sender<u64>,
+}
+
+#[derive(PartialEq)]
+enum Keeper {
+    Relay,
+    /// Its files are spare copies, for which no epoch and no client waits.
+    Witness,
 }
 
 #[derive(Default)]
@@ -46,20 +55,33 @@ struct Recent {
 impl Archive {
     /// From now on [`Archive::save_reports`] writes into this directory, and old reports are read there.
     pub fn keep_reports_in(&self, dir: &Path, seats: usize) -> Result<(), StoreError> {
-        let files = ReportFiles::open(dir, seats)?;
+        self.open_report_files(dir, seats, Keeper::Relay)
+    }
+
+    fn open_report_files(
+        &self,
+        dir: &Path,
+        seats: usize,
+        keeper: Keeper,
+    ) -> Result<(), StoreError> {
+        let files = (ReportFiles::open(dir, seats)?, keeper);
         assert!(self.held_reports().files.set(files).is_ok(), "reports have one directory");
         Ok(())
     }
 
     pub fn report_files(&self) -> Option<&ReportFiles> {
-        self.held_reports().files.get()
+        self.held_reports().files.get().map(|(files, _)| files)
+    }
+
+    fn is_a_relays(&self) -> bool {
+        self.held_reports().files.get().is_some_and(|(_, keeper)| *keeper == Keeper::Relay)
     }
 
     /// Serves verified reports of an epoch near the present at once. A station's first report stays.
     pub fn publish_reports(&self, epoch: Epoch, news: &[SignedReport]) {
         let (held, scale) = (self.held_reports(), self.scale_at(epoch));
         let is_known = lock(&held.recent).contains_key(&epoch);
-        let saved = if is_known { Vec::new() } else { self.reports(epoch) };
+        let saved = if is_known || !self.is_a_relays() { Vec::new() } else { self.reports(epoch) };
         let mut recent = lock(&held.recent);
         // By distance, since a clock that was far ahead may have come back.
         recent.retain(|other, _| other.abs_diff(epoch) <= RECENT_REPORT_EPOCHS);
@@ -121,7 +143,9 @@ impl Archive {
     pub(crate) async fn reports_synced(&self) {
         let (held, mut turn) = (self.held_reports(), 0);
         let is_saved = lock(&held.recent).values().all(|it| it.saved == it.reports.len());
-        if self.report_files().is_none_or(|files| is_saved && files.is_synced()) {
+        if !self.is_a_relays()
+            || self.report_files().is_none_or(|files| is_saved && files.is_synced())
+        {
             return;
         }
         held.syncs_wanted.send_modify(|wanted| {
@@ -164,7 +188,7 @@ impl Archive {
     /// `None` without enough reports, and on any server but a relay.
     pub(crate) fn bound_mm(&self, epoch: Epoch, level_mm: i32) -> Option<u32> {
         let reports =
-            self.report_files().map(|_| self.reports(epoch)).filter(|it| !it.is_empty())?;
+            self.is_a_relays().then(|| self.reports(epoch)).filter(|it| !it.is_empty())?;
         let roster = self.roster_at(epoch)?;
         bound_mm(level_mm, by_seat(&roster, &reports).map(|(_, it)| it.level_mm), roster.quorum())
     }

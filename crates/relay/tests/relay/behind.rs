@@ -182,3 +182,16 @@ async fn a_relay_with_a_wrong_key_pinned_is_behind_and_names_the_file() {
     eventually("it names the file", async || health_of(&relay).await.contains("r07.pem")).await;
     assert!(relay.archive.is_behind());
 }
+
+/// It has heard a quorum of witnesses, but all of them were put back to before that epoch's reading.
+#[tokio::test]
+async fn a_node_gives_no_latest_until_it_knows_the_outcome_of_the_epoch_in_which_it_started() {
+    let group = Group::unhurried();
+    let (node, running) = (Node::keyed(1, &group, group.now() - 1), group.now());
+    node.archive.await_the_running_epoch();
+    node.catch_up();
+    for (epoch, status) in [(running - 1, 503), (running, 200)] {
+        node.record(&[group.reading(epoch)]);
+        assert_eq!(crate::api::get(&node, "latest").await.status, status);
+    }
+}

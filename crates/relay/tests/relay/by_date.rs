@@ -60,7 +60,8 @@ async fn the_csv_has_one_row_an_epoch_or_the_first_reading_of_each_step() {
         firsts.dedup_by(|it, last| {
             step_of(it.0) == step_of(last.0) && (last.1 == "signed" || it.1 == last.1)
         });
-        assert_eq!(rows(&node, &format!("{span}&step={step}")).await, firsts, "step {step}");
+        let query = format!("{span}&step={step}&unknown=yes");
+        assert_eq!(rows(&node, &query).await, firsts, "step {step}");
     }
     assert_eq!(rows(&node, &format!("from={0}&to={0}", time(FIRST + 9))).await, all[9..=9]);
     assert_eq!(rows(&node, "from=2001-01-01&to=2001-12-31").await, []);
@@ -136,4 +137,31 @@ async fn a_relay_that_is_still_copying_sends_the_cache_on_for_what_it_lacks() {
         let answer = answer_to_a_try(&node.member.http, &format!("/v1/{path}"), demand).await;
         assert_eq!(&answer[9..12], status, "{path}");
     }
+}
+
+#[tokio::test]
+async fn a_stepped_history_has_just_the_first_reading_of_each_step_or_is_refused() {
+    let (node, mut refusals) = (relay(), 0);
+    let spans = [(0, 15), (0, 16), (0, 2999), (15, 2999), (17, 99), (18, 2999), (800, 900)];
+    for (step, (first, last)) in
+        [1, 7, 60, 900, u64::MAX].into_iter().flat_map(|step| spans.map(|it| (step, it)))
+    {
+        let (first, last) = (FIRST + first, FIRST + last);
+        let unmissed = (first..=last).filter(|it| status(*it) != "missed");
+        let mut firsts = Vec::from_iter(unmissed.map(|it| (it, status(it).to_owned())));
+        firsts.dedup_by_key(|it| SCHEDULE.tick_ms(it.0) / 1000 / step);
+        let query = format!("from={}&to={}&step={step}", time(first), time(last));
+        if firsts.iter().all(|it| it.1 == "signed") {
+            assert_eq!(rows(&node, &query).await, firsts, "{query}");
+        } else {
+            let path = format!("/v1/reaches/r07/history.csv?{query}");
+            assert_eq!(
+                client().get(&node.member.http, &path).await.unwrap().status,
+                503,
+                "{query}"
+            );
+            refusals += 1;
+        }
+    }
+    assert_eq!(refusals, 14);
 }

@@ -189,6 +189,10 @@ async fn one_witness_cannot_make_a_relay_give_an_old_roster_as_the_one_in_force(
     let told = Word { generation: 1, ..hidden };
     panel.say([hidden, told, told, told]);
     let relay = rig.relay();
+    relay.until_holding(rig.group.reading(rig.group.now() - 1)).await;
+    assert!(!relay.archive.confirm_latest().await);
+    // As if it had caught up before the others were cut off.
+    relay.archive.publish_status(Status { caught_up: true, ..Status::default() });
     eventually("the relay catches up", async || status_at(&relay, "latest").await == 200).await;
     assert_eq!(status_at(&relay, "roster").await, 503);
     rig.start(1..2);
@@ -341,6 +345,7 @@ async fn assert_a_slow_relay_names_no_old_latest(prepare_witness: fn(&Node), pol
     let true_now = rig.first_epoch + 300;
     rig.witnesses[0].record(&rig.group.readings(rig.first_epoch..true_now));
     rig.start_unheard(0..1);
+    rig.hear_the_others(0);
     prepare_witness(&rig.witnesses[0]);
     let (relay, mut news) = (rig.relay(), true_now..);
     relay.until_keyed().await;
@@ -364,6 +369,7 @@ async fn assert_a_slow_relay_names_no_old_latest(prepare_witness: fn(&Node), pol
 async fn a_relay_that_is_cut_off_together_with_one_witness_is_not_healthy() {
     let mut rig = Rig::new(group_at(300, 0), 0);
     rig.start(0..1);
+    rig.hear_the_others(0);
     let relay = rig.relay();
     eventually("the relay catches up", async || {
         rig.witnesses[0].record(&rig.group.readings(rig.first_epoch..=rig.group.now()));

@@ -105,6 +105,7 @@ async fn one_honest_source_delivers_history_and_news_past_all_kinds_of_liar() {
     let history = rig.group.history(first..now, &missed);
     rig.witnesses[15].miss(now - 1..=now - 1, rig.proof_of_missed(now - 1..=now - 1));
     rig.witnesses[15].hold(&history);
+    rig.hear_the_others(15);
     eventually("the relay catches up", async || relay.is_healthy().await).await;
     relay.until_holding_all(&history).await;
 
@@ -227,6 +228,7 @@ async fn it_outlives_every_founder_and_an_emptied_disk() {
     fs::remove_dir_all(&rig.config.data_dir).unwrap();
     rig.witnesses[7].record(&rig.group.readings(first..now));
     rig.start(7..8);
+    rig.hear_the_others(7);
     let relay = rig.relay();
     eventually("the relay catches up", async || relay.is_healthy().await).await;
     relay.until_holding(rig.group.reading(first)).await;
@@ -246,6 +248,7 @@ async fn a_relay_that_has_lost_every_witness_is_not_healthy_and_reads_the_roster
     let mut rig = Rig::new(Group::on(Schedule { period_ms: 300, phase_ms: 7 }), 0);
     rig.witnesses[0].record(&rig.group.readings(rig.first_epoch..rig.first_epoch + 1));
     rig.start(0..1);
+    rig.hear_the_others(0);
     let relay = rig.relay();
     eventually("the relay catches up", async || {
         rig.witnesses[0].record(&rig.group.readings(rig.first_epoch..=rig.group.now()));
@@ -348,6 +351,7 @@ async fn a_relay_that_lacks_nothing_asks_for_nothing() {
     let history = rig.group.history(rig.first_epoch..rig.group.now(), &[rig.first_epoch + 3]);
     rig.witnesses[0].hold(&history);
     rig.start(0..1);
+    rig.hear_the_others(0);
     rig.witnesses[0].archive.publish_voucher(rig.group.vouch_for(rig.rosters.charter()));
     let requests = count_requests(&mut rig.witnesses[0], "");
     let relay = rig.relay();

@@ -9,7 +9,9 @@ use basin_protocol::roster::Change;
 use basin_reading::{Epoch, Member, Schedule};
 use basin_relay::ReportRetention;
 use basin_residents::Place;
+use futures_util::future::join_all;
 
+use crate::catching_up::status_at;
 use crate::reports::{doubtful, keeper, reports, served, until_holding};
 use crate::rig::{Group, Node, REACH, Rig, eventually, identity};
 
@@ -235,14 +237,43 @@ async fn live_reports_that_the_disk_refused_are_fetched_once_it_takes_them() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the witness has dropped them")]
-async fn known_issue_reports_outlast_a_long_absence_of_every_relay() {
-    let mut rig = Rig::new(Group::unhurried(), 40);
-    let (epoch, witness) = (rig.first_epoch, rig.witnesses[0].archive.clone());
-    for epoch in [epoch, epoch + 39] {
-        witness.publish_reports(epoch, &doubtful(&rig, epoch));
-    }
-    assert!(!witness.reports(epoch).is_empty(), "the witness has dropped them");
+async fn a_days_reports_and_vouchers_outlast_the_absence_of_every_relay() {
+    let mut rig = by_the_minute(14);
+    let (too_old, epoch, now) = (rig.first_epoch, rig.group.now() - 1000, rig.group.now());
+    swap_at(&mut rig, epoch + 1);
+    rig.witnesses[0].archive.keep_spare_reports(30);
     rig.start(0..1);
-    until_holding(&rig.relay(), epoch, 27).await;
+    let (witness, old_voucher) =
+        (&rig.witnesses[0].archive, rig.group.vouch_for(rig.rosters.charter()));
+    let is_saved =
+        |epoch| witness.report_files().unwrap().spans().contains(&ReportFiles::span_of(epoch));
+    witness.publish_voucher(old_voucher.clone());
+    for epoch in [too_old, epoch] {
+        witness.publish_reports(epoch, &doubtful(&rig, epoch));
+        eventually("the witness saves them", async || is_saved(epoch)).await;
+    }
+    witness.publish_voucher(rig.group.vouch_for(rig.rosters.newest()));
+    witness.publish_reports(now, &[]);
+    witness.record(&[rig.group.reading(now)]).unwrap();
+    eventually("it deletes the old ones", async || !is_saved(too_old)).await;
+    let relay = rig.relay();
+    until_holding(&relay, epoch, 27).await;
+    assert_eq!(relay.archive.voucher_at(epoch), Some(old_voucher));
+}
+
+#[tokio::test]
+async fn a_relay_that_is_starting_gives_no_reports_without_their_voucher() {
+    let mut rig = Rig::new(Group::unhurried(), 0);
+    let (epoch, voucher) = (rig.first_epoch, rig.group.vouch_for(rig.rosters.charter()));
+    rig.start_unheard(0..2);
+    let relay = rig.relay();
+    relay.until_keyed().await;
+    relay.archive.record(&[rig.group.reading_of(epoch, 1450)]).unwrap();
+    relay.archive.publish_reports(epoch, &doubtful(&rig, epoch));
+    let leaves = [format!("epochs/{epoch}/reports"), format!("reports?from={epoch}&to={epoch}")];
+    let statuses = async || join_all(leaves.iter().map(|it| status_at(&relay, it))).await;
+    assert_eq!(statuses().await, [503; 2]);
+    rig.witnesses[0].archive.publish_voucher(voucher);
+    eventually("it gives them", async || statuses().await == [200; 2]).await;
+    assert!(served(&relay, epoch).await.unwrap().voucher.is_some());
 }

@@ -19,3 +19,4 @@ mod present;
 mod proofs;
 mod reports;
 mod rig;
+mod stalls_and_clocks;

@@ -12,6 +12,7 @@ use basin_archive::wire::OutcomeJson;
 use basin_archive::{Archive, Cache, Keyed, Limits, Refusal, Segments, Server, Status, listen};
 use basin_reading::{Epoch, Outcome, ReachId, Schedule};
 use basin_relay::client::{Client, Events};
+use basin_residents::{AlertMemory, Residents};
 use futures_util::future::join_all;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -19,7 +20,7 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::timeout;
 
 use crate::catching_up::group_at;
-use crate::rig::{Group, Rig, client, eventually, next};
+use crate::rig::{Group, Node, Rig, client, eventually, next};
 
 const NGINX: &str = "/usr/sbin/nginx";
 const SHIPPED: &str = include_str!("../../../../deploy/nginx/basin.conf");
@@ -97,6 +98,7 @@ impl Drop for Nginx {
 async fn a_crowd_costs_the_relay_one_request_but_unknown_is_never_kept() {
     let mut rig = Rig::new(Group::unhurried(), 2);
     rig.start(0..3);
+    rig.hear_the_others(0);
     let (relay, now) = (rig.relay(), rig.group.now());
     let Some(nginx) = Nginx::before(&relay.http).await else { return };
     rig.witnesses[0].record(&[rig.group.reading(now)]);
@@ -432,6 +434,8 @@ async fn streams_leave_a_worker_enough_connections_for_the_page() {
     }
     assert_eq!(client().get(&nginx.http, "/v1/reaches").await.unwrap().status, 200);
     assert_eq!(streams.len(), 256);
+    let dams = client().stream_with_reports(&nginx.http, "/v1/reaches/r07/stream", None).await;
+    assert!(dams.is_ok(), "a dam gets no stream");
 }
 
 #[tokio::test]
@@ -471,4 +475,76 @@ async fn one_address_cannot_use_up_the_ports_by_opening_streams() {
     let most = 130 + began.elapsed().as_millis() / 50;
     assert!((1..=most).contains(&passed_on), "{passed_on} of {most}");
     assert!(ask_from("127.0.0.3", &nginx, "/v1/stream").await.1);
+}
+
+#[tokio::test]
+async fn a_crowded_relays_refusal_sends_the_cache_to_the_other() {
+    let (dir, mut crowded) = (TempDir::new().unwrap(), Node::new(1, Group::unhurried().schedule));
+    crowded.serve_instead(Router::new().fallback(async || Refusal::unavailable("too many")));
+    // The other is current, is so for most reaches, or only for r09.
+    for behind in [0, 1, 8] {
+        let other = relay_of(9, behind, behind.into(), &dir);
+        let Some(nginx) = Nginx::before_two(&crowded.member.http, &other).await else { return };
+        let get = async |path: &str| client().get(&nginx.http, path).await.unwrap();
+        let latest: OutcomeJson = get("/v1/reaches/r09/latest").await.json().unwrap();
+        assert_eq!(get("/").await.json().ok(), Some(behind));
+        for path in
+            [format!("/alerts/r03/{behind}"), format!("/v1/reaches/r09/epochs/{}", latest.epoch)]
+        {
+            assert_eq!(get(&path).await.status, 200, "{path}");
+            assert_eq!(get(&path).await.headers["x-cache"], "HIT", "{path}");
+        }
+        client().stream(&nginx.http, "/v1/reaches/r09/stream", None).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn the_public_feed_has_both_floods_though_each_relay_lacks_one_of_their_reaches() {
+    let mut rig = Rig::new(Group::unhurried(), 0);
+    let path = |name: &str| rig.config.pid_file.with_file_name(name);
+    let [damaged, settings, dir] = ["r08.toml", "residents.toml", "other"].map(path);
+    let stages = "stages = [{ name = 'Flood', level_mm = 1, severity = 'Severe' }]";
+    let places =
+        ["r07", "r08"].map(|it| format!("[[reaches]]\nreach = '{it}'\nname = '{it}'\n{stages}\n"));
+    let issuer = "[alerts]\nsender = 'a@example.org'\nstatus = 'Actual'\npublic_url = 'http://a'";
+    fs::write(&settings, format!("title = 'a'\n{issuer}\n{}", places.concat())).unwrap();
+    fs::write(&damaged, "").unwrap();
+    let flood = rig.group.reading_of(rig.first_epoch, 9);
+    rig.witnesses[0].record(&[flood]);
+    rig.start(0..4);
+
+    let (r08, listener) = (
+        Archive::open(&dir, ReachId(8), rig.group.schedule).unwrap(),
+        listen("127.0.0.1:0").unwrap(),
+    );
+    r08.publish_key(rig.witnesses[0].archive.keyed().unwrap());
+    r08.record(&[flood]).unwrap();
+    r08.publish_status(Status { caught_up: true, ..Status::default() });
+    r08.set_unopened_reaches(vec![Some(ReachId(7))]);
+    let other = listener.local_addr().unwrap().to_string();
+    let config = basin_residents::Config::load(&settings, &[7, 8].map(ReachId)).unwrap();
+    let residents = Residents::new(config, &other, &AlertMemory::new(&dir), vec![r08.clone()]);
+    tokio::spawn(
+        Server::new([r08], Limits::node(1)).for_relay().routes(residents.routes()).serve(listener),
+    );
+    tokio::spawn(residents.watch());
+
+    rig.config.charters.push(damaged);
+    (rig.config.residents, rig.config.peers) = (Some(settings), vec![other.clone()]);
+    let relay = rig.relay();
+    let Some(nginx) = Nginx::before_two(&relay.http, &other).await else { return };
+    let text = async |server: &str, path: &str| {
+        String::from_utf8(client().get(server, path).await.unwrap().body.into()).unwrap()
+    };
+    let has_both = |it: String| it.contains("r07: Flood") && it.contains("r08: Flood");
+    for path in ["/alerts.atom", "/alerts.html"] {
+        eventually("both are listed", async || has_both(text(&nginx.http, path).await)).await;
+    }
+    let (feed, mut messages) = (text(&nginx.http, "/alerts.atom").await, String::new());
+    for link in feed.split('"').filter(|it| it.contains("/alerts/")) {
+        messages += &text(&nginx.http, link.strip_prefix("http://a").unwrap()).await;
+    }
+    assert!(has_both(messages));
+    assert!(!text(&relay.http, "/alerts.atom").await.contains("r08"), "it passes on a peer's word");
+    assert!(text(&relay.http, "/").await.contains("warnings of <a href=\"/reaches/r08\">"));
 }

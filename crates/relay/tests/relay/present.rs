@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::extract::Query;
 use axum::{Json, Router};
 use basin_archive::dates::timestamp;
-use basin_archive::wire::{EventJson, OutcomeJson, PresentJson, RosterJson, Verdict};
+use basin_archive::wire::{EventJson, PresentJson, RosterJson, Verdict};
 use basin_archive::{Limits, Server, Status, now_ms};
 use basin_protocol::roster::Change;
 use basin_reading::{Epoch, Nonce, SignedPresent};
@@ -19,18 +19,18 @@ use crate::catching_up::{group_at, status_at};
 use crate::panel::{Panel, Word};
 use crate::rig::{Group, Node, PATIENCE, REACH, Rig, RunningRelay, client, eventually, next};
 
-const HONEST: Word = Word { ahead_ms: 0, unvoted_from: 0, generation: 0 };
+pub const HONEST: Word = Word { ahead_ms: 0, unvoted_from: 0, generation: 0 };
 const SWAPPED: Word = Word { generation: 1, ..HONEST };
 /// The period of [`Group::unhurried`].
 const HOUR_MS: i64 = 3_600_000;
 
 /// The server's own clock is so many hours behind this witness's.
-fn later_by(hours: i64) -> Word {
+pub fn later_by(hours: i64) -> Word {
     Word { ahead_ms: hours * HOUR_MS, ..HONEST }
 }
 
 /// Its first witness has caught up, knows only the charter, and has had that confirmed.
-async fn on_the_charter(group: Group) -> (Rig, Panel) {
+pub async fn on_the_charter(group: Group) -> (Rig, Panel) {
     let (mut rig, panel) = (Rig::new(group, 0), Panel::default());
     rig.start(0..1);
     panel.say([HONEST; 4]);
@@ -49,7 +49,7 @@ fn amend(rig: &mut Rig, from_epoch: Epoch) {
 }
 
 /// `None` for a 503.
-async fn generation_at(server: &str) -> Option<u64> {
+pub async fn generation_at(server: &str) -> Option<u64> {
     let answer = client().get(server, "/v1/reaches/r07/roster").await.unwrap();
     (answer.status != 503).then(|| answer.json::<RosterJson>().unwrap().generation)
 }
@@ -197,7 +197,7 @@ async fn p2_one_lying_witness_changes_no_answer() {
 }
 
 /// Three witnesses answer the next round at once. The fourth is honest, and answers after this wait.
-async fn answer_late(node: &Node, wait: Duration) {
+pub async fn answer_late(node: &Node, wait: Duration) {
     let nonce = node.archive.question().wait_for(Option::is_some).await.unwrap().unwrap();
     sleep(wait).await;
     let late = Panel::default();
@@ -464,20 +464,24 @@ async fn a_follower_is_told_what_the_servers_clock_shows() {
     assert!(event.clock_ms.is_some_and(|it| (began_ms..=now_ms()).contains(&it)));
 }
 
+/// That witness keeps the newest reading back, and the relay's clock is too slow to miss it.
 #[tokio::test]
-async fn a_relay_gives_the_others_a_second_before_it_takes_one_witnesss_latest() {
-    let mut rig = Rig::new(Group::unhurried(), 0);
-    let (first, newest) = (rig.first_epoch, rig.first_epoch + 300);
-    rig.witnesses[0].record(&[rig.group.reading(first)]);
-    rig.witnesses[1].record(&rig.group.readings(first..=newest));
-    rig.start(0..1);
-    let (began, relay) = (tokio::time::Instant::now(), rig.relay());
-    let latest =
-        async || client().get_json::<OutcomeJson>(&relay.http, "/v1/reaches/r07/latest").await.ok();
-    eventually("one witness is enough", async || latest().await.is_some()).await;
-    assert!(began.elapsed() >= Duration::from_secs(1), "the others had no time to answer");
-    rig.start(1..2);
-    eventually("it has the newest", async || latest().await.unwrap().epoch == newest).await;
+async fn a_relay_takes_one_witnesss_latest_only_if_a_quorum_bears_it_out() {
+    let (rig, panel) = on_the_charter(Group::unhurried()).await;
+    let (first, witness) = (rig.first_epoch, &rig.witnesses[0]);
+    witness.record(&[rig.group.reading(first)]);
+    panel.say([HONEST]);
+    let relay = rig.relay();
+    relay.until_holding(rig.group.reading(first)).await;
+    let voted = Word { unvoted_from: first + 2, ..HONEST };
+    for _ in 0..2 {
+        sleep(Duration::from_secs(3)).await;
+        assert_eq!(status_at(&relay, "latest").await, 503);
+        panel.say([HONEST, voted, voted, voted]);
+    }
+    witness.record(&[rig.group.reading(first + 1)]);
+    eventually("one witness is enough", async || relay.archive.is_current()).await;
+    assert_eq!(relay.archive.latest().unwrap().epoch, first + 1);
 }
 
 /// No clock can show that the open epoch has a reading.
@@ -493,6 +497,7 @@ async fn a_relay_that_is_one_reading_behind_takes_no_starting_witnesss_word_for_
     assert_eq!(status_at(&relay, "latest").await, 503);
     rig.witnesses[0].record(&[newest]);
     rig.witnesses[0].catch_up();
+    rig.hear_the_others(0);
     eventually("it catches up", async || relay.archive.is_current()).await;
     assert_eq!(relay.archive.latest(), Some(rig.group.json(newest)));
 }

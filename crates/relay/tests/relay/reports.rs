@@ -78,6 +78,7 @@ async fn a_reading_has_its_bound_though_the_witness_that_brings_it_trims_and_for
 async fn reports_are_fetched_at_a_start_outlast_a_restart_and_reach_a_peer() {
     let mut rig = Rig::new(Group::unhurried(), 9);
     rig.start(0..1);
+    rig.hear_the_others(0);
     let (old, newest) = (rig.first_epoch, rig.group.now() - 1);
     for epoch in old..=newest {
         rig.witnesses[0].archive.publish_reports(epoch, &doubtful(&rig, epoch));

@@ -360,6 +360,13 @@ impl Rig {
         }
     }
 
+    /// This witness passes on the others' true answers about the present, though they serve nothing.
+    pub fn hear_the_others(&self, witness: usize) {
+        let panel = Panel::default();
+        panel.say([Word::default(); 16]);
+        panel.attend(&self.witnesses[witness].archive);
+    }
+
     pub fn relay(&self) -> RunningRelay {
         let relay = Relay::open(&self.config).unwrap();
         let (http, archive) = (relay.address().unwrap().to_string(), relay.archives().remove(0));

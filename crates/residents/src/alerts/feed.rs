@@ -1,17 +1,20 @@
 //! Serves the alerts as an Atom feed and as a page, and the CAP 1.2 message behind each.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use askama::Template;
 use axum::extract::State;
+use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
 use axum::routing::get;
 use axum::{Json, Router};
-use basin_archive::{Cache, Refusal, Segments, Sharing, now_ms};
+use basin_archive::{Cache, Refusal, Segments, Sharing, is_from_the_cache, now_ms};
 use basin_reading::ReachId;
 
+use super::borrowed::Entries;
 use super::message::{Document, urn};
 use crate::page::{assets, html};
 use crate::{Basin, Issuer, render, words};
@@ -38,8 +41,16 @@ impl Feed {
 }
 
 pub fn routes(basin: Arc<Basin>, feed: Feed) -> Router {
+    let site = feed.site.clone();
     Router::new()
-        .route("/alerts.atom", get(move |basin, sharing| list(basin, sharing, feed)))
+        .route(
+            "/alerts/{reach}/entries",
+            get(move |basin, reach, request| entries(basin, reach, request, site)),
+        )
+        .route(
+            "/alerts.atom",
+            get(move |basin, sharing, request| list(basin, sharing, request, feed)),
+        )
         .route("/alerts.html", get(readable_list))
         .route("/alerts/{reach}/standing", get(standing))
         .route("/alerts/{reach}/{name}", get(message))
@@ -52,7 +63,7 @@ struct Listing<'a> {
     title: &'a str,
     feed: &'a Feed,
     updated_ms: u64,
-    entries: Vec<(ReachId, Document)>,
+    entries: Vec<Entry>,
 }
 
 #[derive(Template)]
@@ -60,39 +71,67 @@ struct Listing<'a> {
 struct ReadableListing<'a> {
     title: &'a str,
     heading: &'a str,
-    entries: Vec<(ReachId, Document)>,
+    entries: Vec<Entry>,
 }
 
-fn newest_first(basin: &Basin) -> Vec<(ReachId, Document)> {
+/// With the site of the peer whose message it is, if it is borrowed.
+type Entry = (ReachId, Document, Option<String>);
+
+fn newest_first(basin: &Basin, borrows: bool) -> Vec<Entry> {
     let mut entries = Vec::new();
     for (&id, reach) in &basin.reaches {
-        entries.extend(reach.given.borrow().documents().rev().map(|it| (id, it.clone())));
+        entries.extend(reach.given.borrow().documents().rev().map(|it| (id, it.listed(), None)));
     }
-    entries.sort_by_key(|(_, it)| Reverse(it.heading.sent_ms));
+    for ((id, _), theirs) in basin.borrowed.borrow().iter().filter(|_| borrows) {
+        let entry = |it: &Document| (*id, it.listed(), Some(theirs.site.clone()));
+        entries.extend(theirs.documents.iter().rev().map(entry));
+    }
+    let mut names = BTreeSet::new();
+    entries.retain(|(id, it, _)| names.insert((*id, it.heading.name.clone())));
+    entries.sort_by_key(|(_, it, _)| Reverse(it.heading.sent_ms));
     entries
 }
 
 async fn readable_list(
     State(basin): State<Arc<Basin>>,
     sharing: Sharing,
+    request: HeaderMap,
 ) -> Result<Response, Refusal> {
-    let (title, heading) = (&basin.title, "Flood alerts");
-    let page = || html(&ReadableListing { title, heading, entries: newest_first(&basin) });
-    sharing.answer("alerts.html", basin.alerts_revision(), page).await
+    let (title, heading, borrows) = (&basin.title, "Flood alerts", is_from_the_cache(&request));
+    let page = || html(&ReadableListing { title, heading, entries: newest_first(&basin, borrows) });
+    sharing.answer(&format!("alerts.html {borrows}"), basin.alerts_revision(), page).await
 }
 
 async fn list(
     State(basin): State<Arc<Basin>>,
     sharing: Sharing,
+    request: HeaderMap,
     feed: Feed,
 ) -> Result<Response, Refusal> {
+    let borrows = is_from_the_cache(&request) && !basin.borrowed.borrow().is_empty();
     let atom = || {
-        let entries = newest_first(&basin);
-        let updated_ms = entries.first().map_or_else(now_ms, |(_, newest)| newest.heading.sent_ms);
+        let entries = newest_first(&basin, borrows);
+        let updated_ms =
+            entries.first().map_or_else(now_ms, |(_, newest, _)| newest.heading.sent_ms);
         let listing = Listing { title: &basin.title, feed: &feed, updated_ms, entries };
         Ok(Cache::Polled.on(render("application/atom+xml", &listing)?))
     };
-    sharing.answer("alerts.atom", basin.alerts_revision(), atom).await
+    sharing.answer(&format!("alerts.atom {borrows}"), basin.alerts_revision(), atom).await
+}
+
+/// For a peer that cannot vouch for the reach. After a 404, a cache between them asks the other relay.
+async fn entries(
+    State(basin): State<Arc<Basin>>,
+    Segments(reach): Segments<String>,
+    request: HeaderMap,
+    site: String,
+) -> Result<Response, Refusal> {
+    let reach = basin.reach(&reach)?;
+    if reach.archive.is_behind() && is_from_the_cache(&request) {
+        return Err(Refusal::not_found("this relay may lack alerts of that reach"));
+    }
+    let documents = reach.given.borrow().documents().map(Document::listed).collect();
+    Ok(Cache::Polled.on(Json(Entries { site, documents })))
 }
 
 /// For the relay's peers.

@@ -9,6 +9,7 @@
 //!
 //! Nor can new settings, which may be mistyped. A warning by other settings stands until one as severe
 //! replaces it, the river falls below its own stage, or it expires. No all clear is given before.
+//! The one that replaces it stands for as long, since the other relays cannot tell that theirs has been ended.
 
 use std::collections::VecDeque;
 
@@ -43,6 +44,8 @@ pub struct Moment {
     pub fresh_from_ms: u64,
     /// The readings before this epoch are on another datum.
     pub datum_from: Epoch,
+    /// It has peers, and each says that the same warning stands there.
+    pub is_upheld: bool,
 }
 
 impl Given {
@@ -112,7 +115,7 @@ impl Given {
         // With no reading on the stages' datum, a warning stands on its own.
         let latest =
             self.course.latest.or(warning.filter(|it| binds(it, settings)).map(|it| it.reading))?;
-        let stages = &settings.place.stages;
+        let (stages, hysteresis_mm) = (&settings.place.stages, settings.place.hysteresis_mm);
         let held = warning.and_then(|it| it.stage.as_ref());
         // What a test or an exercise has said is no ground for a real message.
         let before = held.filter(|_| warning.is_some_and(|it| binds(it, settings)));
@@ -131,7 +134,7 @@ impl Given {
             && at.datum_from > 0
             && height(stage) < Some(reached.level_mm)
             && !since.is_empty()
-            && since.iter().all(|it| is_still_at(reached, settings, *it))
+            && since.iter().all(|it| is_still_at(reached, hysteresis_mm, *it))
         {
             stage = Some(reached);
         }
@@ -147,22 +150,25 @@ impl Given {
         }
         // Without stages it can tell only whether the river is still at that of its warning.
         if stages.is_empty() {
-            stage = Some(before.filter(|it| is_still_at(it, settings, latest))?);
+            stage = Some(before.filter(|it| is_still_at(it, hysteresis_mm, latest))?);
         }
         let must_be_repeated = |it: &Alert| {
             let is_due = at.now_ms.abs_diff(it.heading().sent_ms) >= RENEW_MS;
             // Another relay may have ended it, by a lull among the readings that are lacking.
-            let may_be_ended = common.gap_ms > Some(it.reading.time_ms);
+            let may_be_ended = common.gap_ms > Some(it.reading.time_ms) && !at.is_upheld;
             (is_due && !common.warning(settings).is_some_and(|common| common.is(it)))
                 || may_be_ended
                 || it.settings != settings.digest()
         };
-        let may_end = |it: &Alert| may_end(it, settings, latest, stage, at);
-        if stage.is_none() && self.standing(at).any(|it| outranks(it, settings, latest, None, at)) {
+        let stands_in = |it: &Alert| {
+            self.has_replaced(it, |former| outranks(former, settings, latest, stage, at))
+        };
+        let may_end = |it: &Alert| may_end(it, settings, latest, stage, at) && !stands_in(it);
+        let stays = |it: &Alert| outranks(it, settings, latest, None, at) || stands_in(it);
+        if stage.is_none() && self.standing(at).any(stays) {
             return None;
         }
-        let is_left_over =
-            |it: &Alert| !is_by(it, settings) && warning.is_none_or(|last| !last.is(it));
+        let is_left_over = |it: &Alert| warning.is_none_or(|last| !last.is(it));
         let is_needed = stage != held
             || warning.is_some_and(must_be_repeated)
             || self.standing(at).any(|it| is_left_over(it) && may_end(it))
@@ -172,6 +178,15 @@ impl Given {
         is_needed.then(|| {
             let references = self.references(settings, common, at, may_end);
             settings.write(at.now_ms, latest, [before, stage], references)
+        })
+    }
+
+    /// Whether it has given this warning in the place of an earlier one that is no graver, and passes the test.
+    fn has_replaced(&self, warning: &Alert, passes: impl Fn(&Alert) -> bool) -> bool {
+        self.alerts.iter().any(|former| {
+            warning.references.contains(former.heading())
+                && severity(former.stage.as_ref()) <= severity(warning.stage.as_ref())
+                && passes(former)
         })
     }
 
@@ -266,16 +281,17 @@ fn outranks(
     stage: Option<&Stage>,
     at: Moment,
 ) -> bool {
+    let hysteresis_mm = warning.hysteresis_mm.max(settings.place.hysteresis_mm);
     !is_by(warning, settings)
         && binds(warning, settings)
         && warning.is_unexpired(at.now_ms)
         && severity(stage) < severity(warning.stage.as_ref())
         && warning.reading.epoch >= at.datum_from
-        && warning.stage.iter().all(|it| is_still_at(it, settings, latest))
+        && warning.stage.iter().all(|it| is_still_at(it, hysteresis_mm, latest))
 }
 
-fn is_still_at(stage: &Stage, settings: &Settings, latest: OutcomeJson) -> bool {
-    level_mm(latest) >= Some(stage.level_mm.saturating_sub_unsigned(settings.place.hysteresis_mm))
+fn is_still_at(stage: &Stage, hysteresis_mm: u32, latest: OutcomeJson) -> bool {
+    level_mm(latest) >= Some(stage.level_mm.saturating_sub_unsigned(hysteresis_mm))
 }
 
 /// Newest first. Bounds a message's references, however often the river changes its stage.

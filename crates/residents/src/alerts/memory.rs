@@ -10,7 +10,7 @@ use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use super::peers::Standing;
+use super::peers::Heard;
 use super::{Given, Settings, saved};
 use crate::Reach;
 
@@ -22,7 +22,7 @@ pub struct AlertMemory {
     dir: PathBuf,
     given: Arc<Mutex<BTreeMap<ReachId, watch::Receiver<Given>>>>,
     /// What each peer last said, by its address.
-    heard: Arc<Mutex<BTreeMap<ReachId, BTreeMap<String, Standing>>>>,
+    heard: Arc<Mutex<BTreeMap<ReachId, BTreeMap<String, Heard>>>>,
     /// One file is written at a time. So a stalled disk holds one thread, and no write overtakes another.
     turn: Arc<tokio::sync::Mutex<()>>,
 }
@@ -38,14 +38,15 @@ impl AlertMemory {
         lock(&self.given).get(&reach).is_some_and(|it| it.borrow().standing_warning().is_some())
     }
 
-    /// Takes a peer's answer for `/alerts/{reach}/standing`.
+    /// Takes a peer's answer for `/alerts/{reach}/standing`, which is empty if it has given none.
     pub fn hear(&self, reach: ReachId, peer: &str, answer: &[u8]) {
-        if let Ok(standing) = serde_json::from_slice(answer) {
-            lock(&self.heard).entry(reach).or_default().insert(peer.into(), standing);
-        }
+        let (mut all, warning) = (lock(&self.heard), serde_json::from_slice(answer).ok());
+        let heard = all.entry(reach).or_default().entry(peer.into()).or_default();
+        *heard =
+            Heard { still_stands: warning.is_some(), warning: warning.or(heard.warning.take()) };
     }
 
-    pub(super) fn peers_warnings(&self, reach: ReachId) -> Vec<Standing> {
+    pub(super) fn peers(&self, reach: ReachId) -> Vec<Heard> {
         lock(&self.heard).get(&reach).into_iter().flat_map(BTreeMap::values).cloned().collect()
     }
 

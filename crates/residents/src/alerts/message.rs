@@ -41,6 +41,11 @@ pub struct Document {
 }
 
 impl Document {
+    /// All that a feed shows of it.
+    pub fn listed(&self) -> Self {
+        Self { xml: String::new(), ..self.clone() }
+    }
+
     pub fn labelled_title(&self) -> String {
         match self.heading.status {
             AlertStatus::Actual => self.title.clone(),
@@ -58,6 +63,9 @@ pub struct Alert {
     pub stage: Option<Stage>,
     /// The digest of the [`Settings`] that it was written by.
     pub settings: String,
+    /// Of those settings. Earlier releases did not save it.
+    #[serde(default)]
+    pub hysteresis_mm: u32,
     pub references: Vec<Heading>,
 }
 
@@ -142,9 +150,10 @@ impl Draft<'_> {
         let (title, xml) = (self.headline(), self.to_string());
         let advice = self.instruction().map(|it| format!(" {it}")).unwrap_or_default();
         let summary = self.description() + &advice;
+        let hysteresis_mm = self.settings.place.hysteresis_mm;
         let Self { heading, reading, stage, references, .. } = self;
         let document = Document { heading, entry_id, title, summary, xml };
-        Alert { document, reading, stage: stage.cloned(), settings, references }
+        Alert { document, reading, stage: stage.cloned(), settings, hysteresis_mm, references }
     }
 
     fn without_signature(&self) -> String {

@@ -5,7 +5,7 @@ use basin_archive::Archive;
 use super::common::Common;
 use super::given::{Given, Moment};
 use super::message::{EXPIRE_MS, Settings};
-use super::peers::Standing;
+use super::peers::Heard;
 use crate::stale_after_ms;
 
 /// How long a reading waits for earlier epochs that the relay is still fetching.
@@ -15,7 +15,7 @@ pub struct Watcher {
     pub given: Given,
     /// Whether the alerts have taken account of any reading since the start.
     pub has_judged: bool,
-    pub peers_warnings: Vec<Standing>,
+    pub peers: Vec<Heard>,
     settings: Settings,
     archive: Archive,
     common: Option<Common>,
@@ -32,7 +32,7 @@ impl Watcher {
         Self {
             given,
             has_judged: false,
-            peers_warnings: Vec::new(),
+            peers: Vec::new(),
             settings,
             archive,
             common,
@@ -53,6 +53,7 @@ impl Watcher {
             now_ms,
             fresh_from_ms: now_ms.saturating_sub(stale_ms),
             datum_from: epochs.start,
+            is_upheld: given.is_upheld_by(&self.peers),
         };
         if uptime_ms < PATIENCE_MS && latest.is_none_or(|it| it.time_ms < at.fresh_from_ms) {
             return;
@@ -97,7 +98,7 @@ impl Watcher {
         let renewed_ms = warning.map_or(0, |it| it.heading().sent_ms).min(now_ms);
         common.renew_until(settings, if is_silent { now_ms } else { renewed_ms });
         given.update(settings, common, at);
-        given.end_peers_warnings(settings, &self.peers_warnings, at);
+        given.end_peers_warnings(settings, &self.peers, at);
         self.has_judged = true;
     }
 }

@@ -61,7 +61,11 @@ impl<'a> Summary<'a> {
                     || !it.place.stage_epochs(&it.archive).contains(&latest.epoch)
             })
         };
-        Self { now_ms, warnings, in_doubt: basin.reaches.values().filter(is_in_doubt).count() }
+        Self {
+            now_ms,
+            warnings,
+            in_doubt: basin.reaches.values().filter(is_in_doubt).count() + basin.unopened.len(),
+        }
     }
 }
 

@@ -10,6 +10,7 @@ use serde_json::json;
 use tower::ServiceExt;
 
 use super::*;
+use crate::alerts::peers::Heard;
 use crate::alerts::saved;
 use crate::{AlertMemory, Residents, ResidentsError};
 
@@ -220,9 +221,26 @@ fn a_peers_own_warning_is_ended_once_unless_it_is_newer_or_by_other_settings() {
         peer.restart(config, 0);
         peer.learn(minute..minute + 1, MAJOR_MM);
         assert_eq!(consumer.poll(&mut peer, minute), [MAJOR]);
-        relay.watcher.peers_warnings.extend(peer.watcher.given.standing_warning());
+        let warning = peer.watcher.given.standing_warning();
+        relay.watcher.peers = vec![Heard { warning, still_stands: false }];
         relay.learn(20..21, CALM_MM);
         assert_eq!(consumer.poll(&mut relay, 26).len(), 3 - messages);
         assert_eq!(relay.watcher.given.alerts.len(), messages);
     }
+}
+
+#[test]
+fn an_epoch_that_is_lacking_repeats_no_warning_while_that_stands_at_every_peer() {
+    let (mut relay, mut consumer) = (Relay::steady(20), Consumer::default());
+    consumer.poll(&mut relay, 19);
+    let memory = AlertMemory::new(relay.dir.path());
+    let same = serde_json::to_vec(&relay.watcher.given.standing_warning()).unwrap();
+    for (minute, answer) in [(21, &same[..]), (22, &same), (23, b"null")] {
+        memory.hear(ReachId(7), "one", &same);
+        memory.hear(ReachId(7), "two", answer);
+        relay.watcher.peers = memory.peers(ReachId(7));
+        relay.learn(minute..minute + 1, MAJOR_MM);
+        assert_eq!(consumer.poll(&mut relay, minute), [MAJOR]);
+    }
+    assert_eq!(consumer.sent_minutes(), [10, 23]);
 }

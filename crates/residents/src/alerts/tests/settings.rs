@@ -198,14 +198,27 @@ fn a_stage_that_is_lowered_to_just_above_the_river_raises_no_alert_by_an_earlier
 }
 
 #[test]
-#[should_panic(expected = "the warning is lowered")]
-fn known_issue_a_relay_whose_stage_is_a_little_higher_lowers_no_warning_of_the_others() {
-    let (mut changed, mut unchanged, mut consumer) =
-        (Relay::steady(20), Relay::steady(20), Consumer::default());
-    consumer.poll(&mut changed, 19);
-    changed.restart(&EXAMPLE.replace("= 6000", "= 6400"), 20);
-    consumer.poll(&mut changed, 20);
-    [&changed, &unchanged].iter().for_each(|it| it.learn(20..22, 6200));
-    consumer.poll(&mut changed, 21);
-    assert!(consumer.poll(&mut unchanged, 21).contains(&MAJOR), "the warning is lowered");
+fn a_relay_that_leaves_a_stage_a_little_sooner_lowers_no_warning_of_the_others() {
+    for (old, new, crest_mm, level_mm, headline) in [
+        ("= 6000", "= 6400", MAJOR_MM, 6200, MAJOR),
+        ("hysteresis_mm = 100", "hysteresis_mm = 0", MAJOR_MM, 5950, MAJOR),
+        ("= 3000", "= 3400", 3500, 3200, "Mill Bridge: Flood watch"),
+    ] {
+        let (mut relays, mut consumer) = ([(); 2].map(|()| Relay::steady(10)), Consumer::default());
+        for minute in 10..200 {
+            if minute == 20 {
+                relays[0].restart(&EXAMPLE.replace(old, new), minute);
+            }
+            for relay in &mut relays {
+                relay.learn(minute..minute + 1, if minute < 22 { crest_mm } else { level_mm });
+                assert!(consumer.poll(relay, minute).contains(&headline), "{new}, at {minute}");
+            }
+        }
+        for relay in &mut relays {
+            relay.learn(200..201, CALM_MM);
+            consumer.poll(relay, 200);
+        }
+        assert_eq!(consumer.standing, NONE);
+        assert!(consumer.messages.len() < 20);
+    }
 }
