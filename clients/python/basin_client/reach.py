@@ -84,7 +84,7 @@ class Reach:
         if step is not None and (not isinstance(step, int) or step < 1):
             raise ValueError(f"`step` must be a whole number of seconds, not {step!r}")
         query = {"from": first.isoformat(), "to": last.isoformat()}
-        query |= {"step": str(step)} if step else {}
+        query |= {"step": str(step), "unknown": "yes"} if step else {}
         held: dict[int, Reading] = {}
 
         span_ms = range(round(first.timestamp() * 1000), round(last.timestamp() * 1000) + 1)
