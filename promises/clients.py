@@ -235,7 +235,7 @@ class Clients:
         ends = sorted(epoch * period_ms + self.rig.phases[reach] + random.choice([-1, 0, 0, 1, period_ms // 2])
                       for epoch in (first, first + random.randint(0, 30)))
         since, until = (rfc_3339(it, random.choice([0, 0, 5.5, -8])) for it in ends)
-        return f"history.csv?from={since}&to={until}" + random.choice(["", "", "", "&step=1", "&step=7", "&step=20"])
+        return f"history.csv?from={since}&to={until}" + random.choice(["", "", "", "&step=1", "&step=7", "&step=20", "&step=7&unknown=yes"])
 
     async def inquire(self):
         """Asks the relays for the reports behind readings, and for history by date."""

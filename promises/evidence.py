@@ -2,6 +2,7 @@
 
 import base64
 import csv
+import re
 from datetime import datetime
 from typing import Any
 from urllib.parse import parse_qsl, urlsplit
@@ -107,6 +108,18 @@ def judge_reports(judge: Judge, answer: dict, reach: str, epoch: int) -> None:
 def judge_history(judge: Judge, answer: dict, reach: str) -> None:
     world, name, evidence = judge.world, answer["node"], judge.describe(answer)
     judge.check(28, answer["cache"] == "no-store", "history by date may be cached", evidence)
+    asked = dict(parse_qsl(urlsplit(answer["path"]).query))
+    has_only_readings = "step" in asked and "unknown" not in asked
+    lack = re.search(r"lacks outcomes of that span, as at (\S+Z)", str(answer["body"]))
+    if answer["status"] == 503 and has_only_readings and lack:
+        # It says `unknown` of that epoch, and is judged so.
+        start, at, end = map(datetime.fromisoformat, [asked["from"], lack[1], asked["to"]])
+        judge.check(101, start <= at <= end, "history is refused for another span's gap", evidence)
+        epoch = world.epoch_at(reach, round(at.timestamp() * 1000))
+        judge.judge_saved(answer, reach, epoch, "unknown")
+        row = {"reach": reach, "epoch": epoch, "time_ms": world.tick(reach, epoch)}
+        judge.judge_outcome(name, reach, row | {"status": "unknown"}, evidence, answer["t"])
+        return
     if answer["status"] != 200:
         may_wait = answer["status"] == 503 and judge.met_starting(answer, reach)
         excuse = world.excuse_signing(reach, world.epoch_at(reach, answer["t"]))
@@ -124,7 +137,6 @@ def judge_history(judge: Judge, answer: dict, reach: str) -> None:
     for row in rows:
         judge.judge_outcome(name, reach, row, evidence, answer["t"])
         judge.judge_saved(answer, reach, row["epoch"], row["status"])
-    asked = dict(parse_qsl(urlsplit(answer["path"]).query))
     since, until = (
         round(datetime.fromisoformat(asked[it]).timestamp() * 1000) for it in ("from", "to")
     )
@@ -139,12 +151,12 @@ def judge_history(judge: Judge, answer: dict, reach: str) -> None:
     def step_of(epoch: int) -> int:
         return world.tick(reach, epoch) // (1000 * int(asked["step"]))
 
-    # A step may have one `unknown` row, before its reading. Whether the server may lack that epoch
-    # has been judged above.
+    # If asked, a step may have one `unknown` row, before its reading. Whether the server may lack
+    # that epoch has been judged above.
     places = [(step_of(it["epoch"]), it["status"] != "unknown") for it in rows]
     is_in_order = epochs == sorted(set(epochs)) and places == sorted(set(places))
     is_placed = is_in_order and all(it in span for it in epochs)
-    rows = [it for it in rows if it["status"] != "unknown"]
+    rows = [it for it in rows if has_only_readings or it["status"] != "unknown"]
     epochs = [it["epoch"] for it in rows]
     lost = max((it for it in world.disks[name] if it < answer["t"]), default=0)
     held = [
