@@ -23,9 +23,21 @@ pub fn parse_whole_mm(text: &str) -> Result<i32> {
         let is_group = after.len() == 3 && after.bytes().all(|it| it.is_ascii_digit());
         is_group && matches!(before.parse().map(i32::unsigned_abs), Ok(1..=999))
     });
-    let value = whole_number(text).and_then(|it| it.try_into().ok()).filter(|_| !is_ambiguous);
+    ensure!(
+        !is_ambiguous,
+        "{text:?} is not a level in whole mm: its last three digits may or may not be decimals"
+    );
+    let value = whole_number(text).and_then(|it| it.try_into().ok());
     let value = value.with_context(|| format!("{text:?} is not a level in whole mm"))?;
     ensure_unrounded(text, 1.0).map(|()| value)
+}
+
+/// The `.000` or `,000` that a level such as 1010.000 shows to be decimals in its whole column.
+pub(crate) fn empty_decimals(text: &str) -> Option<&'static str> {
+    let is_long = || parse_level_mm(text).ok().flatten().is_some_and(|it| it != 0);
+    [".000", ",000"]
+        .into_iter()
+        .find(|end| text.strip_suffix(end).is_some_and(|it| it.parse::<i32>().is_ok()) && is_long())
 }
 
 /// Takes 1562, 1562.0, 1562,00, 1,562 and 1.562E+03.
@@ -49,12 +61,13 @@ pub fn last_place(text: &str) -> f64 {
     10_f64.powi(exponent.parse::<i32>().unwrap_or(0).saturating_sub(decimals))
 }
 
-/// Spreadsheets round, as 1.79906E+12, and so does C, to six digits. R's 1e+05 and 1.799022e+12 are
-/// exact, like Java's 1.0E7.
+/// Spreadsheets round, as 1.79906E+12, and so does C, to six or seven digits. Java's 1.0E7 is exact.
+/// So are R's 1e+05 and 1.799022e+12, which it writes only if they are shorter than plain digits.
 fn ensure_unrounded(text: &str, finest: f64) -> Result<()> {
-    let is_from_c = text
-        .split_once("e+")
-        .is_some_and(|(it, _)| (2..=6).contains(&it.bytes().filter(u8::is_ascii_digit).count()));
+    let is_from_c = text.split_once("e+").is_some_and(|(digits, exponent)| {
+        (2..=6).contains(&digits.bytes().filter(u8::is_ascii_digit).count())
+            || exponent.parse().is_ok_and(|it: usize| text.trim_start_matches('-').len() > it)
+    });
     let is_rounded = (is_from_c || text.contains("E+")) && last_place(text) > finest;
     ensure!(!is_rounded, "a spreadsheet has rounded {text}: save it with all its digits");
     Ok(())
@@ -107,6 +120,7 @@ mod tests {
     #[test]
     fn a_time_that_was_rounded_is_refused() {
         assert!(parse_time_ms("1.79906E+12", 1.0).unwrap_err().to_string().contains("rounded"));
+        assert!(parse_time_ms("1.799062e+09", 1000.0).is_err());
         assert_eq!(parse_time_ms("1.799061700e+09", 1000.0).unwrap(), 1_799_061_700_000);
         assert!(["1.799022e+12", "1.7991E12"].iter().all(|it| parse_time_ms(it, 1.0).is_ok()));
     }

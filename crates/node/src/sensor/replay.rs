@@ -103,9 +103,12 @@ pub struct TraceFile {
     start_ms: u64,
     max_age_s: Option<u32>,
     logger: Option<Logger>,
-    /// The time of the last row that could be read, and how often that has grown.
+    /// The time of the last row that could be read, and how often in a row that has grown no
+    /// faster than the clock.
     end_ms: i64,
     growths: u64,
+    /// When it last grew, counted like the rows' times.
+    grew_at_ms: i64,
     opened: Version,
     /// Its writer has been seen to end the last line.
     was_ended: bool,
@@ -134,6 +137,7 @@ impl TraceFile {
             logger: None,
             end_ms: trace.end_ms(),
             growths: 0,
+            grew_at_ms: 0,
             opened,
             was_ended: is_ended,
             version: opened.filter(|_| is_ended),
@@ -153,7 +157,7 @@ impl TraceFile {
         let trace = self.trace.as_ref().map_err(|error| anyhow!("{error:#}"))?;
         let (row, end_ms) = (trace.row_at(offset_ms), trace.end_ms());
         let is_ahead = end_ms.saturating_sub(offset_ms) > MAX_AHEAD_MS;
-        self.note_the_end(end_ms, trace.interval_ms(), is_ahead);
+        self.note_the_end(offset_ms, end_ms, trace.interval_ms(), is_ahead);
         // By the logger's own clock, the time of its last row has come.
         let age_ms = offset_ms.max(end_ms).saturating_sub(row.offset_ms);
         let set_ms = self.max_age_s.map(|it| 1000 * i64::from(it));
@@ -185,12 +189,18 @@ impl TraceFile {
     }
 
     /// A file that grew once, or twice into the future, is a recording that somebody has extended.
-    fn note_the_end(&mut self, end_ms: i64, interval_ms: i64, is_ahead: bool) {
+    /// One that outruns the clock is a recording that is being copied.
+    fn note_the_end(&mut self, now_ms: i64, end_ms: i64, interval_ms: i64, is_ahead: bool) {
         let end_ms = if self.is_cut_short { end_ms.max(self.end_ms) } else { end_ms };
         let grown_ms = end_ms.saturating_sub(std::mem::replace(&mut self.end_ms, end_ms));
         self.logger = self.logger.filter(|it| it.since_ms <= end_ms);
-        self.growths += u64::from(grown_ms > 0);
-        if grown_ms > 0 && self.growths > 1 + u64::from(is_ahead) {
+        if grown_ms <= 0 {
+            return;
+        }
+        let passed_ms = now_ms.saturating_sub(std::mem::replace(&mut self.grew_at_ms, now_ms));
+        let keeps_pace = grown_ms / 2 <= passed_ms.saturating_add(LEAST_AGE_MS);
+        self.growths = if keeps_pace { self.growths + 1 } else { 1 };
+        if self.growths > 1 + u64::from(is_ahead) {
             let gaps_ms = [grown_ms, interval_ms].into_iter();
             let interval_ms = gaps_ms.filter(|it| *it <= LONGEST_INTERVAL_MS).max().unwrap_or(0);
             // Two intervals and a half, in whole minutes so that it seldom has to be saved.
@@ -327,5 +337,15 @@ mod tests {
         let answer = ask(&mut replay, 5);
         fs::write(&path, "seconds,level_mm\n0,2\n").unwrap();
         assert_eq!(answer(), Some(2));
+    }
+
+    #[test]
+    fn a_recording_that_is_copied_slowly_stays_a_recording() {
+        for now in [0, 90_000] {
+            let parts = ["3600,7\n", "7200,7\n", "10800,7\n", "14400,8\n", ""];
+            let steps = [0, 1, 2, 3, 4].map(|it| (parts[it], now + [5, 10, 15, 20, 99_000][it]));
+            let levels_mm = reports(None, steps);
+            assert!(levels_mm.iter().all(Option::is_some) && levels_mm[4] == Some(8));
+        }
     }
 }

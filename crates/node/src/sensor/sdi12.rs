@@ -73,8 +73,6 @@ impl<'a> Bus<'a> {
     }
 
     async fn values(&mut self) -> Result<Vec<f64>> {
-        // The rest of a line whose beginning was thrown away could pass for a whole one.
-        timeout(FIRST_BYTE, self.line()).await.ok();
         let command = &self.config.measure;
         let has_crc = command[1..].starts_with('C');
         let data = |line: &str| parse_values(line, has_crc);
@@ -105,7 +103,25 @@ impl<'a> Bus<'a> {
         Ok(values)
     }
 
+    /// Waits for silence, and forgets a prompt or noise. The rest of a line whose beginning was
+    /// thrown away could otherwise pass for a whole one.
+    async fn settle(&mut self) {
+        let mut before = None;
+        while before.replace(self.heard.len()) != Some(self.heard.len()) {
+            timeout(FIRST_BYTE, self.answer()).await.ok();
+        }
+        if !self.heard.starts_with(self.config.address) {
+            self.heard.clear();
+        }
+    }
+
+    /// Whether the line so far is empty, or is a stray byte or prompt with no part of an answer.
+    fn is_only_noise(&self) -> bool {
+        !self.heard.contains(|it: char| it == self.config.address || "+-.0123456789".contains(it))
+    }
+
     async fn ask<T>(&mut self, command: &str, parse: impl Fn(&str) -> Option<T>) -> Result<T> {
+        timeout(ANSWER_TIMEOUT, self.settle()).await.ok();
         self.sent = format!("{}{command}!", self.config.address);
         let (mut tries, mut sends) = (1..TRIES, 0);
         loop {
@@ -141,7 +157,7 @@ impl<'a> Bus<'a> {
             let patience = CHARACTER * self.sent.len() as u32 + FIRST_BYTE;
             match timeout(patience, self.answer()).await {
                 Ok(answer) => return answer,
-                Err(_) if self.heard.is_empty() => {}
+                Err(_) if self.is_only_noise() => {}
                 Err(_) => break,
             }
         }
@@ -163,17 +179,14 @@ impl<'a> Bus<'a> {
             match self.port.read_u8().await.context(UNREACHABLE)? {
                 b'\0' | b'\r' | b'\n' if self.heard.is_empty() => {}
                 b'\n' => return Ok(std::mem::take(&mut self.heard).trim_end_matches('\r').into()),
-                // A stray byte or an adapter's prompt, which has no part of a value.
-                byte if char::from(byte) == self.config.address
-                    && !self.heard.contains(|it: char| {
-                        it == self.config.address || "+-.0123456789".contains(it)
-                    }) =>
-                {
+                byte if char::from(byte) == self.config.address && self.is_only_noise() => {
                     self.heard = self.config.address.into()
                 }
                 byte => self.heard.push(byte.into()),
             }
-            if self.heard.ends_with('!') && self.heard.ends_with(&self.sent) {
+            // The echo's first character can be lost while the wire turns round.
+            let is_echo = self.heard.ends_with(&self.sent) || !self.heard.contains(['+', '-']);
+            if self.heard.ends_with('!') && is_echo {
                 self.heard.clear();
             }
         }
@@ -284,5 +297,29 @@ mod tests {
         let sensor =
             |command: &str| if command == "0M!" { "00001\r\nSDI> " } else { "0+3.4\r\n> " };
         assert_eq!(values("adapter_baud = 9600", sensor).await.unwrap(), "[3.4]");
+    }
+
+    #[tokio::test]
+    async fn what_was_heard_before_a_command_is_no_part_of_its_answer() {
+        for wait in ["00001\r\nSDI-12> ", "00001\r\n8"] {
+            let sensor = |command: &str| if command == "0M!" { wait } else { "0+3.4\r\n8" };
+            assert_eq!(values("adapter_baud = 9600", sensor).await.unwrap(), "[3.4]");
+        }
+    }
+
+    #[tokio::test]
+    async fn an_echo_may_lose_its_first_character() {
+        let sensor = |command: &str| if command == "0M!" { "M!00001\r\n" } else { "D0!0+3.4\r\n" };
+        assert_eq!(values("", sensor).await.unwrap(), "[3.4]");
+    }
+
+    #[tokio::test]
+    async fn noise_does_not_end_the_repeats_for_a_sensor_that_wakes() {
+        let mut unheard = 0..TRIES;
+        let sensor = |command: &str| match command {
+            "0M!" => unheard.next().map_or("00001\r\n", |_| "\x7f"),
+            _ => "0+3.4\r\n",
+        };
+        assert_eq!(values("", sensor).await.unwrap(), "[3.4]");
     }
 }

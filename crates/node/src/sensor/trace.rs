@@ -1,11 +1,12 @@
 //! A recorded gauge: a CSV file of `seconds,level_mm`, in which an empty level is a dead sensor.
 
+use std::cell::LazyCell;
 use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::measurement::{is_no_data_code, parse_duration_ms, parse_optional_mm};
+use crate::measurement::{empty_decimals, is_no_data_code, parse_duration_ms, parse_optional_mm};
 use crate::table;
 
 const COLUMNS: [&str; 2] = ["seconds", "level_mm"];
@@ -43,9 +44,15 @@ impl Trace {
         let (places, mut rows) = (places(&names).with_context(no_header)?, Vec::<Row>::new());
         let named = names.iter().filter(|it| COLUMNS.contains(&it.as_str()));
         ensure!(named.count() == COLUMNS.len(), "its header has `seconds` or `level_mm` twice");
+        let decimals = LazyCell::new(|| {
+            let (_, lines) = table::read(text, |it| it == names).ok()?;
+            lines.flatten().find_map(|it| empty_decimals(it.cells.get(places.1)?))
+        });
         for line in lines {
             let table::Row { line: number, cells } = line?;
-            let row = Row::parse(&cells, places).with_context(|| format!("line {number}"))?;
+            let row = Row::parse(&cells, places, "")
+                .or_else(|_| Row::parse(&cells, places, decimals.unwrap_or_default()))
+                .with_context(|| format!("line {number}"))?;
             let is_in_order = rows.last().is_none_or(|last| last.offset_ms <= row.offset_ms);
             ensure!(is_in_order, "line {number}: `seconds` goes backwards");
             rows.push(row);
@@ -94,13 +101,16 @@ impl Trace {
 }
 
 impl Row {
-    fn parse(cells: &[String], (seconds, level): (usize, usize)) -> Result<Self> {
+    fn parse(cells: &[String], (seconds, level): (usize, usize), decimals: &str) -> Result<Self> {
         let (seconds, level) =
             cells.get(seconds).zip(cells.get(level)).context("it needs two fields")?;
         let offset_ms = parse_duration_ms(seconds, 1000.0)?;
         let offset_ms =
             offset_ms.with_context(|| format!("{seconds:?} is not a number of seconds"))?;
-        Ok(Self { offset_ms, value: parse_optional_mm(level)? })
+        Ok(Self {
+            offset_ms,
+            value: parse_optional_mm(level.strip_suffix(decimals).unwrap_or(level))?,
+        })
     }
 
     pub fn level_mm(self) -> Result<i32> {
@@ -184,5 +194,12 @@ mod tests {
             assert!(error.contains(clue), "{error}");
         }
         assert!(Trace::parse(b"0,1\n5,2").is_err());
+    }
+
+    #[test]
+    fn a_level_of_four_digits_shows_that_the_others_have_decimals() {
+        let trace = |rows| Trace::parse(format!("seconds,level_mm\n{rows}").as_bytes()).unwrap();
+        assert_eq!(trace("0,990.000\n5,1010.000\n9,9.000"), trace("0,990\n5,1010\n9,9"));
+        assert!(Trace::parse(b"seconds,level_mm\n0,0.000\n5,-9999.000\n9,3.000").is_err());
     }
 }
