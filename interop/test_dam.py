@@ -132,6 +132,26 @@ def test_evidence_that_cannot_be_written_is_written_once_it_can(tmp_path):
             assert len(json.loads(wait_for("the evidence", evidence.read_text))) == 2
 
 
+def test_the_log_holds_every_conflict_though_the_disk_takes_none(tmp_path, source):
+    log = tmp_path / "log"
+    with (
+        log.open("w") as stderr,
+        run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address], stderr=stderr),
+    ):
+        # With so many files the writer saves no more, and so has nothing to say either.
+        for number in range(100):
+            (tmp_path / "evidence" / f"r01-{number}.json").touch()
+        first = epoch_now()
+        sent = [reading(first + later, mm) for later in range(3) for mm in (3412, 9000)]
+        source.send(*sent)
+
+        def are_all_logged() -> bool:
+            alarms = "".join(it for it in log.read_text().splitlines() if "alarm: two" in it)
+            return all(it["signature"] in alarms for it in sent)
+
+        wait_for("each conflict in the log", are_all_logged)
+
+
 def test_a_cleared_alarm_is_not_raised_again_by_a_replay_of_its_readings(tmp_path, source):
     epoch = epoch_now() + 1
     source.send(reading(epoch, 3412), reading(epoch, 9000))

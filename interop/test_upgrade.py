@@ -4,9 +4,9 @@ Each fixture is what a release left of four stations, four witnesses and a relay
 after one swap and one page: `format-3` is commit 6cf2866's, and `wire-5` and `wire-6` are those of
 the releases that spoke these versions. `format-5` is commit eeadbe5's, killed in mid-epoch during a
 flood: every witness holds a lock, two the permit, and a warning stands. `format-6` is commit
-2a0b0f1's and `format-7` is 689981e's, killed likewise. So is `format-8`, commit 5c9e514's, whose
-reach has tables and a datum. `history` in a fixture is that build's export, and `feed` its alerts.
-Its keys guard nothing.
+2a0b0f1's and `format-7` is 689981e's, killed likewise. So are `format-8`, commit 5c9e514's, and
+`format-9`, commit b1cb535's, whose reaches have tables and a datum. `history` in a fixture is that
+build's export, and `feed` its alerts. Its keys guard nothing.
 """
 
 import itertools
@@ -42,6 +42,7 @@ PERMITTED = {
     "format-6": 1799409530,
     "format-7": 1799420973,
     "format-8": 1799474980,
+    "format-9": 1799487779,
 }
 LOGS = "data/r01/state/state-*.log"
 
@@ -63,7 +64,7 @@ def test_the_key_and_the_history_outlast_an_upgrade_from_the_last_release(basin,
     old_secrets = list(nodes.glob("r01-s0[35]/data/r01/state/secret-*"))
     assert {it.name.split("-")[1] for it in old_secrets} == {"share", "key"}
     (old_mark,) = {it.name for it in nodes.glob("*/data/format-*")}
-    # It shares no version with this build, so the guide must not send it to the rolling steps.
+    # The guide must say which steps to take from it.
     assert f"`{old_mark}`" in (ROOT / "docs" / "operating.md").read_text()
     clock = Clock(tmp_path, round(readings[-1]["time_ms"] / 1000 + OUTAGE_S - time.time()))
 
@@ -103,7 +104,9 @@ def test_the_key_and_the_history_outlast_an_upgrade_from_the_last_release(basin,
         (tmp_path / "all").write_bytes(subprocess.check_output(export))
     assert (tmp_path / "all").read_text().count('"page"') >= 2
     subprocess.run([BASIN, "audit", f"--key={key}", tmp_path / "all"], check=True)
-    assert not list(nodes.glob(f"*/data/{old_mark}"))
+    # This build has marked the newcomer's directory, and so all have its mark.
+    assert len({it.name for it in nodes.glob("*/data/format-*")}) == 1
+    assert list(nodes.glob("r01-s06/data/format-*"))
 
 
 @pytest.mark.parametrize("basin", ["format-3", "format-7"], indirect=True)

@@ -20,6 +20,8 @@ use crate::voucher::{Pin, Vouched, VoucherFile};
 const HEARTBEAT: Duration = Duration::from_secs(1);
 /// How soon after a jump of the wall clock the dam asks the time.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// A doubt about a reading's datum is raised again so often. Each time costs a station that is a source bytes.
+const DOUBT_EVERY_MS: u64 = 500;
 
 const OTHER_DATUM: &str = "the reach is on another datum, so no level is good: convert the \
                            controller's set points, set `datum`, and restart the dam";
@@ -31,20 +33,22 @@ pub struct Reach {
     guard: Guard,
     voucher_file: VoucherFile,
     has_time: bool,
+    /// When it last raised a doubt about a datum, while that lasts.
+    doubted_ms: Option<u64>,
     /// As last logged.
     quality: Quality,
 }
 
 impl Reach {
     fn take_voucher(&mut self, signed: &Vouched, source: &str, writer: &mut Writer) -> Result<()> {
-        if self.guard.vouch_on(&signed.voucher, signed.scale.as_ref())? {
+        if self.guard.vouch_on(&signed.voucher, signed.annex.as_ref())? {
             let generation = signed.voucher.generation;
             tracing::info!(reach = %self.pin.reach, generation, source, "learned the witnesses");
             if self.guard.status().is_on_another_datum {
                 let datum = signed
-                    .scale
+                    .annex
                     .as_ref()
-                    .and_then(|it| it.1.as_ref())
+                    .and_then(|it| it.datum.as_ref())
                     .map_or("none".into(), ToString::to_string);
                 tracing::error!(reach = %self.pin.reach, datum, "{OTHER_DATUM}");
             } else {
@@ -69,7 +73,10 @@ impl Reach {
     /// Goes on asking for as long as the time, or a reading's datum, is unverified.
     fn mind_the_time(&mut self, clocks: Clocks) {
         let (reach, has_time) = (self.pin.reach, self.guard.status().time.now_ms(clocks).is_some());
-        if !has_time || self.guard.is_datum_in_doubt() {
+        let is_in_doubt = self.guard.is_datum_in_doubt();
+        self.doubted_ms.take_if(|ms| !is_in_doubt || *ms + DOUBT_EVERY_MS <= clocks.up_ms);
+        if !has_time || (is_in_doubt && self.doubted_ms.is_none()) {
+            self.doubted_ms = is_in_doubt.then_some(clocks.up_ms);
             self.doubts.send_replace(());
         }
         match (std::mem::replace(&mut self.has_time, has_time), has_time) {
@@ -104,7 +111,7 @@ impl Dam {
             }
             let voucher_file = VoucherFile(config.dir.join(format!("{}.voucher.json", pin.reach)));
             if let Some(saved) = voucher_file.load(&pin) {
-                guard.vouch_on(&saved.voucher, saved.scale.as_ref())?;
+                guard.vouch_on(&saved.voucher, saved.annex.as_ref())?;
                 guard.keep_the_datum();
             }
             let doubts = watch::Sender::new(());
@@ -114,6 +121,7 @@ impl Dam {
                 guard,
                 voucher_file,
                 has_time: false,
+                doubted_ms: None,
                 quality: Quality::TimeUnverified,
             });
         }

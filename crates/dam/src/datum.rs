@@ -1,16 +1,18 @@
 //! Keeps a dam to one datum, since a controller's set points mean nothing on another.
 //!
 //! The voucher's roster names the datum, but a calibration's first reading comes before its voucher. So a reading
-//! that does not [fit](Reading::fits_the_scale_of) what the dam knows waits until witnesses, asked after it
-//! came, say that there is no newer roster. A source's word for a newer scale can only make the dam ask.
+//! whose scale no reports [bear out](Scale::is_borne_out_by) waits until witnesses, asked after it came, say
+//! that no newer roster is in force. A source's word for a newer scale can only make the dam ask more of them.
 
 use std::collections::BTreeMap;
 
-use basin_reading::{Datum, Epoch, NodeKey, Reading, Scale, Voucher, WitnessQuorum};
+use basin_reading::{
+    ChainPosition, Datum, Epoch, NodeKey, Scale, VouchedAnnex, Voucher, WitnessQuorum,
+};
 
 use crate::status::Arrival;
 
-/// The newest roster that each witness held after the dam's question had left.
+/// The roster that each witness had in force after the dam's question had left.
 pub struct Generations {
     pub asked_ms: u64,
     pub by_witness: BTreeMap<NodeKey, u64>,
@@ -21,7 +23,7 @@ pub struct Generations {
 pub struct KeptDatum {
     /// `Some(None)` for a reach that had no datum when the dam took its first level.
     kept: Option<Option<Datum>>,
-    vouched: Option<(Scale, Option<Datum>)>,
+    vouched: Option<VouchedAnnex>,
     /// The first epoch that is known to be on that datum. `None` while the voucher names another.
     from_epoch: Option<Epoch>,
     /// When an honest witness, and when a quorum, last knew no roster beyond the voucher's.
@@ -37,16 +39,16 @@ impl KeptDatum {
     }
 
     pub fn scale(&self) -> Option<Scale> {
-        self.vouched.as_ref().map(|(scale, _)| *scale)
+        self.vouched.as_ref().map(|it| it.scale)
     }
 
     pub fn keep(&mut self) {
-        self.kept = self.kept.take().or_else(|| Some(self.vouched.clone()?.1));
+        self.kept = self.kept.take().or_else(|| Some(self.vouched.clone()?.datum));
     }
 
     /// Takes the scale of a voucher that replaces the last. Returns whether it is on the datum that is kept.
-    pub fn vouch(&mut self, vouched: Option<&(Scale, Option<Datum>)>) -> bool {
-        let datum = vouched.and_then(|(_, datum)| datum.as_ref());
+    pub fn vouch(&mut self, vouched: Option<&VouchedAnnex>) -> bool {
+        let datum = vouched.and_then(|it| it.datum.as_ref());
         let is_kept = self.kept.as_ref().is_none_or(|kept| Datum::are_same(kept.as_ref(), datum));
         let since = self.from_epoch.filter(|_| self.kept.is_some());
         self.vouched = vouched.cloned();
@@ -59,7 +61,9 @@ impl KeptDatum {
     pub fn hear(&mut self, voucher: &Voucher, Generations { asked_ms, by_witness }: &Generations) {
         let quorum = WitnessQuorum::of(voucher.witnesses.len());
         let told = voucher.witnesses.iter().filter_map(|(_, key)| by_witness.get(key));
-        let ahead = told.clone().filter(|it| **it > voucher.generation).count();
+        let recovery = self.vouched.as_ref().map_or(0, |it| it.recovery);
+        let own = ChainPosition { recovery, generation: voucher.generation }.number();
+        let ahead = told.clone().filter(|it| **it > own).count();
         let level = told.count() - ahead;
         if level >= quorum.one_honest() && ahead < quorum.one_honest() {
             self.confirmed_ms = self.confirmed_ms.max(Some(*asked_ms));
@@ -74,21 +78,12 @@ impl KeptDatum {
     }
 
     /// Whether the reading is on the datum that is kept. `None` until that can be told.
-    pub fn holds(
-        &self,
-        arrival: &Arrival,
-        bound_mm: Option<u32>,
-        last: Option<&Reading>,
-    ) -> Option<bool> {
-        let reading = &arrival.signed.reading;
-        if self.from_epoch.is_none_or(|first| reading.epoch < first) {
+    pub fn holds(&self, arrival: &Arrival, bound_mm: Option<u32>) -> Option<bool> {
+        if self.from_epoch.is_none_or(|first| arrival.signed.reading.epoch < first) {
             return Some(false);
         }
-        let (last, asked_ms) = match self.disputed_ms > self.settled_ms {
-            true => (None, self.settled_ms),
-            false => (last, self.confirmed_ms),
-        };
-        (reading.fits_the_scale_of(bound_mm, last) || Some(arrival.came_ms) <= asked_ms)
-            .then_some(true)
+        let is_disputed = self.disputed_ms > self.settled_ms;
+        let asked_ms = if is_disputed { self.settled_ms } else { self.confirmed_ms };
+        (Scale::is_borne_out_by(bound_mm) || Some(arrival.came_ms) <= asked_ms).then_some(true)
     }
 }

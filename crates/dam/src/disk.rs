@@ -1,10 +1,7 @@
-//! Writing a file so that a crash leaves either its old contents or its new ones, on a
-//! thread that nothing else needs. A disk that hangs must not stop the levels or the alarm.
+//! Writing files on a thread that nothing else needs. A disk that hangs must not stop the levels or the alarm.
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::{self, Write};
-use std::path::{self, Path};
+use std::io;
 use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::time::Duration;
 
@@ -73,15 +70,6 @@ fn try_each(jobs: &Jobs) {
         }
         jobs().entry(what).or_insert(job);
     }
-}
-
-pub fn write_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let dir = path::absolute(path)?.with_file_name("");
-    let mut file = tempfile::NamedTempFile::new_in(&dir)?;
-    file.write_all(bytes)?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    File::open(dir)?.sync_all()
 }
 
 #[cfg(test)]

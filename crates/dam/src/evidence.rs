@@ -7,10 +7,11 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use basin_archive::durable::{PUBLIC_MODE, replace, sync_parent};
 use basin_archive::wire::OutcomeJson;
 use basin_reading::{ReachId, SignedReading};
 
-use crate::disk::{Writer, write_durably};
+use crate::disk::Writer;
 
 /// Whoever has a reach's key can sign any number of conflicts. A few prove it.
 const MAX_FILES_A_REACH: usize = 100;
@@ -57,7 +58,7 @@ impl Evidence {
         // Somebody may have moved the directory away, with older evidence in it.
         if !self.dir.exists() {
             Self::open(&self.dir)?;
-            File::open(self.dir.join(".."))?.sync_all()?;
+            sync_parent(&self.dir)?;
         }
         let reading = pair[0].reading;
         let path = self.dir.join(format!("{}-{}.json", reading.reach, reading.epoch));
@@ -68,10 +69,10 @@ impl Evidence {
         if is_needless {
             return Ok(None);
         }
-        if let Err(error) = write_durably(&path, Self::text(pair).as_bytes()) {
+        if let Err(error) = replace(&path, Self::text(pair).as_bytes(), PUBLIC_MODE) {
             // An empty file fits on a full disk, and keeps the alarm.
             let marked = File::options().append(true).create(true).open(&path);
-            marked.and_then(|_| File::open(&self.dir)?.sync_all()).ok();
+            marked.and_then(|_| sync_parent(&path)).ok();
             return Err(error).with_context(|| format!("cannot write {}", path.display()));
         }
         Ok(Some(path))

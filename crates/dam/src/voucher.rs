@@ -7,10 +7,11 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use basin_archive::durable::{PUBLIC_MODE, replace};
 use basin_archive::wire::VoucherWithRosterJson;
-use basin_reading::{Datum, GroupKey, ReachId, Scale, SignedVoucher, Voucher};
+use basin_reading::{GroupKey, ReachId, SignedVoucher, VouchedAnnex, Voucher};
 
-use crate::disk::{Writer, write_durably};
+use crate::disk::Writer;
 
 /// A reach, and the key that the dam has pinned for it.
 #[derive(Clone, Copy)]
@@ -23,7 +24,7 @@ pub struct Pin {
 pub struct Vouched {
     pub voucher: Voucher,
     /// `None` if it came without its roster's text, as from a server of data format 8.
-    pub scale: Option<(Scale, Option<Datum>)>,
+    pub annex: Option<VouchedAnnex>,
     json: VoucherWithRosterJson,
 }
 
@@ -34,8 +35,8 @@ impl Pin {
             .verify(&self.key)
             .context("the voucher is forged, or `key_file` is the wrong key")?;
         ensure!(signed.voucher.reach == self.reach, "the voucher is of another reach");
-        let scale = json.roster_text.as_ref().and_then(|it| signed.voucher.scale_in(it));
-        Ok(Vouched { voucher: signed.voucher, scale, json })
+        let annex = json.roster_text.as_ref().and_then(|it| signed.voucher.annex_in(it));
+        Ok(Vouched { voucher: signed.voucher, annex, json })
     }
 }
 
@@ -56,6 +57,6 @@ impl VoucherFile {
     pub fn save(&self, vouched: &Vouched, writer: &mut Writer) {
         let (path, json) = (self.0.clone(), serde_json::json!(vouched.json).to_string());
         let what = format!("the voucher {}", path.display());
-        writer.save(what, move || Ok(write_durably(&path, json.as_bytes())?));
+        writer.save(what, move || Ok(replace(&path, json.as_bytes(), PUBLIC_MODE)?));
     }
 }

@@ -52,4 +52,4 @@ pub use schedule::{Epoch, Schedule};
 #[cfg(feature = "roster")]
 pub use scorecard::{Fault, Grade, Score, Scorecard};
 #[cfg(feature = "roster")]
-pub use voucher::{SignedVoucher, Voucher};
+pub use voucher::{SignedVoucher, VouchedAnnex, Voucher};

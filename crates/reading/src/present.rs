@@ -42,7 +42,8 @@ pub struct Present {
     pub clock_ms: u64,
     /// It has not voted on this epoch or any later one, and holds no outcome of them.
     pub unvoted_from: Epoch,
-    /// The newest roster that it holds, whose date may be still to come.
+    /// Its newest roster whose date has come, or is under Δ away. A recovery may use a generation again,
+    /// so this is a [`ChainPosition::number`](crate::ChainPosition::number).
     pub generation: u64,
 }
 

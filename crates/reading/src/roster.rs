@@ -148,6 +148,11 @@ pub struct ChainPosition {
 }
 
 impl ChainPosition {
+    /// Both as one number, in the same order. Until a reach's first recovery that is the generation.
+    pub fn number(self) -> u64 {
+        self.recovery << u32::BITS | self.generation
+    }
+
     /// The end of this chain that somebody at this position lacks. The chain begins with the charter.
     pub fn lacking<T>(self, chain: &[T], roster: impl Fn(&T) -> &Roster) -> &[T] {
         let recovery_at = chain.partition_point(|it| roster(it).recovery() <= self.recovery);

@@ -4,7 +4,7 @@ use core::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Reading};
+use crate::Epoch;
 
 /// A reach's datum and tables, named by the epoch from which they hold. Levels can be compared only on one scale.
 ///
@@ -15,24 +15,17 @@ pub struct Scale {
     pub from_epoch: Epoch,
 }
 
-impl Reading {
-    /// Whether the level may be taken to be on a scale without asking the witnesses. A reading's text names
-    /// no scale, and a client may hear of a calibration only after its first reading.
-    ///
-    /// `bound_mm` is what reports on that scale prove, and `last` an earlier reading that was taken to be on it.
-    /// If either is near, a calibration that the client has missed can have moved the level by little.
-    pub fn fits_the_scale_of(&self, bound_mm: Option<u32>, last: Option<&Self>) -> bool {
-        const NEAR_MM: u32 = 100;
-        const NEAR_EPOCHS: u64 = 3;
-        let is_near = |it: &Self| {
-            it.epoch.abs_diff(self.epoch) <= NEAR_EPOCHS
-                && it.level_mm.abs_diff(self.level_mm) <= NEAR_MM
-        };
-        bound_mm.is_some_and(|it| it <= NEAR_MM) || last.is_some_and(is_near)
-    }
-}
-
 impl Scale {
+    /// Whether a reading is on a scale, given the bound that its epoch's reports on that scale prove. A reading's
+    /// text names no scale, and a client may hear of a calibration only after its first reading.
+    ///
+    /// A bound takes 15 reports, so one is of a station that is neither lying nor out. It must also be narrow,
+    /// in case more stations than that have missed the calibration.
+    pub fn is_borne_out_by(bound_mm: Option<u32>) -> bool {
+        const NEAR_MM: u32 = 100;
+        bound_mm.is_some_and(|it| it <= NEAR_MM)
+    }
+
     pub fn is_original(&self) -> bool {
         *self == Self::default()
     }

@@ -33,6 +33,15 @@ pub struct Voucher {
     pub witnesses: Vec<(String, NodeKey)>,
 }
 
+/// As much of a roster's [`Annex`](crate::Annex) as a client needs.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct VouchedAnnex {
+    pub scale: Scale,
+    pub datum: Option<Datum>,
+    /// The number of the last recovery, or zero.
+    pub recovery: u64,
+}
+
 impl Voucher {
     pub fn new(roster: &Roster, roster_digest: [u8; 32], charter_digest: [u8; 32]) -> Self {
         let identities =
@@ -54,12 +63,14 @@ impl Voucher {
         (self.from_epoch, self.generation) > (other.from_epoch, other.generation)
     }
 
-    /// The scale and the datum of its roster, if this is that roster's text.
-    pub fn scale_in(&self, roster_text: &str) -> Option<(Scale, Option<Datum>)> {
+    /// What it vouches for by its roster's hash, if this is that roster's text.
+    pub fn annex_in(&self, roster_text: &str) -> Option<VouchedAnnex> {
         let line = |name| roster_text.lines().find_map(|it| it.strip_prefix(name));
-        let from_epoch = line("scale ").map_or(Ok(0), str::parse).ok()?;
+        let number = |name| line(name).map_or(Some(0), |it| it.split(' ').next()?.parse().ok());
+        let (scale, recovery) = (Scale { from_epoch: number("scale ")? }, number("recovery ")?);
         let datum = line("datum ").map(|it| Datum::try_from(it.to_string())).transpose().ok()?;
-        (Sha256::digest(roster_text)[..] == self.roster).then_some((Scale { from_epoch }, datum))
+        let annex = VouchedAnnex { scale, datum, recovery };
+        (Sha256::digest(roster_text)[..] == self.roster).then_some(annex)
     }
 
     pub fn station_key(&self, name: &str) -> Option<NodeKey> {

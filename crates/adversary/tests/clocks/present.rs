@@ -72,6 +72,24 @@ fn p1_a_station_that_has_left_is_answered_and_told_of_the_roster() {
 }
 
 #[test]
+fn p1_witnesses_name_a_roster_from_its_date_on_and_count_a_recovery_first() {
+    let mut world = World::signing(Plan::of(5, 4));
+    let named = |world: &mut World| Vec::from_iter(ask(world, 0).iter().map(|it| it.1.generation));
+    let incoming = world.add_node(Role::Station);
+    world.order_swap(1, incoming);
+    assert!(world.run_until(60_000, |it| it.generation() == 1));
+    assert_eq!(named(&mut world), [0; 4]);
+    assert!(world.run_until(60_000, |it| it.is_in_force(incoming)));
+    assert_eq!(named(&mut world), [1; 4]);
+    world.run_epochs(12);
+    world.run_recovery(&[]);
+    world.run_epochs(6);
+    let recovery = world.roster().recovery();
+    assert!(recovery > 0);
+    assert_eq!(named(&mut world), [(recovery << 32) + 2; 4]);
+}
+
+#[test]
 fn p1_witnesses_call_the_next_epoch_unvoted_and_never_one_that_is_signed() {
     let mut world = World::signing(Plan::of(5, 4));
     let end = world.run_epochs(2).end + 3;

@@ -35,7 +35,7 @@ pub async fn voucher(Reach(archive): Reach) -> Answer {
     let newest =
         archive.voucher().ok_or_else(|| Refusal::unavailable("no voucher is known yet"))?;
     let roster_text = archive.roster_at(newest.voucher.from_epoch).map(|it| it.message());
-    let roster_text = roster_text.filter(|it| newest.voucher.scale_in(it).is_some());
+    let roster_text = roster_text.filter(|it| newest.voucher.annex_in(it).is_some());
     let voucher = VoucherJson::from(&*newest);
     Ok(Cache::Seconds(1).on(Json(VoucherWithRosterJson { voucher, roster_text })))
 }

@@ -1,6 +1,6 @@
 //! What the witnesses' answers to one nonce confirm (P2).
 //!
-//! Any two quorums share an honest witness. So if a quorum held a newer roster, or had voted on an
+//! Any two quorums share an honest witness. So if a quorum had a newer roster in force, or had voted on an
 //! epoch, before the nonce was drawn, then no quorum of answers denies it, whatever any clock shows.
 
 use std::collections::BTreeMap;
@@ -58,7 +58,7 @@ impl Answers {
     /// The newest roster whose own witnesses say that it is in force.
     pub fn confirm(&self, archive: &Archive) -> Option<Confirmed> {
         let mut roster = archive.roster_at(Epoch::MAX)?;
-        let newest_generation = roster.generation;
+        let newest_generation = roster.position().number();
         // An outcome proves that its epoch has come, and no roster matters before the first epoch.
         let earliest = archive.newest(0..=Epoch::MAX).max(archive.earliest_epoch()).unwrap_or(0);
         let slowest_ms = self.by_witness.values().map(|it| it.present.clock_ms).min()?;
@@ -79,7 +79,7 @@ impl Answers {
         }
     }
 
-    /// A witness that holds a roster which this server lacks confirms nothing. If it lies about that,
+    /// A witness that names a roster or a recovery which this server lacks confirms nothing. If it lies about that,
     /// it has only thrown its own answer away.
     fn count(
         &self,

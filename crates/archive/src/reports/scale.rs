@@ -1,12 +1,12 @@
 //! Up to which reading a relay knows the scale (O11).
 //!
 //! A reading can come before the roster that has calibrated it. So the rosters here give its scale only if
-//! it [fits](Reading::fits_the_scale_of) them, or the witnesses have since confirmed that none is lacking (P2).
+//! its reports [bear that out](Scale::is_borne_out_by), or the witnesses have since confirmed that none is lacking (P2).
 
 use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
-use basin_reading::{Datum, Epoch, Outcome, Reading};
+use basin_reading::{Datum, Epoch, Outcome, Reading, Scale};
 use tokio::time::sleep;
 
 use crate::wire::OutcomeJson;
@@ -36,9 +36,8 @@ impl Archive {
         let first = last.map_or(0, |it| it.epoch + 1);
         for epoch in first.max(latest.epoch.saturating_sub(RECENT_REPORT_EPOCHS))..=latest.epoch {
             let Some(level_mm) = self.outcome(epoch).and_then(Outcome::level_mm) else { continue };
-            let reading = Reading::new(self.reach(), self.schedule(), epoch, level_mm);
-            if reading.fits_the_scale_of(self.bound_mm(epoch, level_mm), last.as_ref()) {
-                last = Some(reading);
+            if Scale::is_borne_out_by(self.bound_mm(epoch, level_mm)) {
+                last = Some(Reading::new(self.reach(), self.schedule(), epoch, level_mm));
             }
         }
         let epoch = advance(known, last?).epoch;

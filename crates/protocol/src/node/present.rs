@@ -65,7 +65,7 @@ impl Node {
         answer.verify(self.known.rosters.charter().reach, nonce).map_err(|_| Offence::Forged)?;
         turn.actions.push(Action::Answered(nonce, answer));
         // The answer counts only once this node holds that roster, which its position asks for.
-        if present.generation > self.known.rosters.newest().generation {
+        if present.generation > self.known.rosters.newest().position().number() {
             self.serve(turn, witness, &Message::Position(self.position(turn)));
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! What a witness says when it is asked about the present (P1).
 
-use basin_reading::{Epoch, Present};
+use basin_reading::{ChainPosition, Epoch, Present};
 
 use super::Witness;
 use crate::view::{Knowledge, View};
@@ -21,7 +21,12 @@ impl Witness {
             .max(log.state().first_votable().unwrap_or(0));
         // Its disk may be old, so it speaks for no epoch that it may have voted on before its start.
         let unvoted_from = recovery.remembers_from(view.situation(), unvoted_from)?;
-        let (clock_ms, generation) = (view.now.unix_ms, rosters.newest().generation);
-        Some(Present { clock_ms, unvoted_from, generation })
+        // A roster whose date is still to come has no voucher, so a dam could make nothing of it.
+        let clock_ms = view.now.unix_ms;
+        let begun =
+            rosters.schedule().epoch_at(clock_ms.saturating_add(rosters.newest().delta_ms()));
+        let generation = rosters.at(begun.max(unvoted_from.saturating_sub(1))).generation;
+        let position = ChainPosition { generation, ..rosters.newest().position() };
+        Some(Present { clock_ms, unvoted_from, generation: position.number() })
     }
 }

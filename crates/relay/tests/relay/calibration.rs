@@ -68,8 +68,11 @@ async fn a_reading_that_comes_before_its_calibration_is_not_judged_by_the_old_st
     rig.witnesses.clear();
     eventually("the witness is gone", async || relay.metric("basin_relay_witnesses_heard") == 0)
         .await;
-    relay.archive.record(&[rig.group.reading_of(first + 3, ZERO_MM + 1000)]).unwrap();
-    assert_eq!(relay.archive.latest_of_known_scale().unwrap().epoch, first + 2);
+    // A new datum may move the level by nothing at all, or by far.
+    for (epoch, level_mm) in (first + 3..).zip([1000, ZERO_MM + 1000]) {
+        relay.archive.record(&[rig.group.reading_of(epoch, level_mm)]).unwrap();
+        assert_eq!(relay.archive.latest_of_known_scale().unwrap().epoch, first + 2);
+    }
     // The alerts take a step at each change, and nothing shows a step that raises none.
     tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
     assert!(!feed(&relay).await.contains("<entry>"));
@@ -122,6 +125,7 @@ async fn a_voucher_keeps_its_text_and_proves_the_datum_by_its_roster() {
         client().get_json(&witness.member.http, "/v1/reaches/r07/voucher").await.unwrap();
     let (text, voucher) = (served.roster_text.unwrap(), &signed.voucher);
     assert!(voucher.message().lines().last().unwrap().starts_with("witness "));
-    assert_eq!(voucher.scale_in(&text), Some((roster.annex.scale, roster.annex.datum.clone())));
-    assert_eq!(voucher.scale_in(&text.replace("NAVD88", "NGVD29")), None);
+    let annex = voucher.annex_in(&text).unwrap();
+    assert_eq!((annex.scale, &annex.datum), (roster.annex.scale, &roster.annex.datum));
+    assert_eq!(voucher.annex_in(&text.replace("NAVD88", "NGVD29")), None);
 }

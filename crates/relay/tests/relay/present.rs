@@ -528,13 +528,16 @@ async fn a_server_that_is_behind_keeps_no_cache_waiting_for_the_open_epoch() {
 
 /// A recovery has put another roster of generation 1 in the place of this server's.
 #[tokio::test]
-#[should_panic(expected = "a dropped roster is confirmed")]
-async fn known_issue_a_server_on_a_dropped_branch_gives_no_roster() {
+async fn p2_a_server_on_a_dropped_branch_gives_no_roster() {
     let (mut rig, panel) = on_the_charter(Group::unhurried()).await;
     let now = rig.group.now();
     amend(&mut rig, now);
     rig.witnesses[0].learn(&rig.rosters);
     panel.say([SWAPPED; 4]);
+    let server = &rig.witnesses[0].member.http;
+    eventually("its own is confirmed", async || generation_at(server).await == Some(1)).await;
+    let generation = basin_reading::ChainPosition { recovery: 2, generation: 1 }.number();
+    panel.say([Word { generation, ..HONEST }; 4]);
     let given = generation_at(&rig.witnesses[0].member.http).await;
     assert_eq!(given, None, "a dropped roster is confirmed");
 }
