@@ -172,4 +172,17 @@ mod tests {
         assert_eq!(bound(&reports, EPOCH), Some((Some(0), 16)));
         assert_eq!((reports.levels_mm.len(), reports.waiting.len()), (1, 0));
     }
+
+    /// Stations 0 to 14 have left long ago, and a thief has their keys. Nothing says when a roster ended.
+    #[test]
+    #[should_panic(expected = "a false bound")]
+    fn known_issue_an_old_voucher_and_fifteen_stolen_keys_prove_no_bound() {
+        let mut reports = Reports::default();
+        reports.vouch(&voucher(0, 0..30), Scale::default());
+        give(&mut reports, 0..15, EPOCH, 1450);
+        let by_the_old_voucher = bound(&reports, EPOCH).and_then(|it| it.0);
+        reports.vouch(&voucher(50, 15..45), Scale::default());
+        assert_eq!(bound(&reports, EPOCH), Some((None, 0)));
+        assert_eq!(by_the_old_voucher, None, "a false bound");
+    }
 }

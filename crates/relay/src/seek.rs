@@ -109,8 +109,8 @@ async fn admit(reach: &Arc<Reach>, amendments: Option<Vec<Encoded>>) {
     }
 }
 
-/// B1: a station asks its relays, since it may reach no other station. Blocks until the station has
-/// its links again, stops or leaves.
+/// B1: a station asks its relays, since it may reach no other station. Blocks until each has
+/// no more to give, and the station has its links again, stops or leaves.
 pub fn seek_for_station(seeker: Seeker) -> io::Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let client = Client::new(ANSWER_TIMEOUT);
@@ -123,7 +123,7 @@ pub fn seek_for_station(seeker: Seeker) -> io::Result<()> {
 async fn attend(seeker: &Seeker, client: &Client, relay: &str) {
     let (archive, mut known) = (&seeker.archive, (*seeker.rosters).clone());
     let period = Duration::from_millis(archive.schedule().period_ms);
-    while seeker.lacks_links() {
+    loop {
         add_published_rosters(&mut known, archive);
         let (mut shown, after) = (known.clone(), known.newest());
         for Encoded(bytes) in ask(client, relay, after).await.into_iter().flatten() {
@@ -133,7 +133,17 @@ async fn attend(seeker: &Seeker, client: &Client, relay: &str) {
             }
             seeker.hand_in(encode(&Order::Amend(amendment)).into());
         }
+        if shown.newest().scope != after.scope {
+            // The machine may have stopped, and then takes none.
+            sleep(REVIEW_EVERY).await;
+            if !archive.amendments_after(after.position()).is_empty() {
+                continue;
+            }
+        }
+        if !seeker.lacks_links() {
+            return;
+        }
         // Stations pay for their bytes.
-        sleep(if shown.newest().scope == after.scope { period } else { REVIEW_EVERY }).await;
+        sleep(period).await;
     }
 }

@@ -42,6 +42,58 @@ fn c5_a_witness_that_is_reinstalled_without_its_pinned_key_does_not_pass_for_a_f
     }
 }
 
+/// The first witness has been replaced, and its successor has no vote in the newest record. Now the
+/// successor and the last founder are down. Returns the successor.
+fn successor_beside_a_dead_witness() -> (World, NodeId) {
+    let mut world = World::signing(Plan::of(5, 4));
+    let successor = world.add_node(Role::Witness);
+    world.swap(5, successor, 5 * MINUTE_MS).unwrap();
+    world.run_epochs(6);
+    world.crash(successor);
+    world.order_rosters(1);
+    world.run_epochs(6);
+    world.crash(8);
+    (world, successor)
+}
+
+#[test]
+fn c5_a_later_witness_that_is_reinstalled_without_its_pinned_key_does_not_pass_for_new() {
+    let (mut world, id) = successor_beside_a_dead_witness();
+    world.node_mut(id).pinned_key = None;
+    reinstall(&mut world, id);
+    assert!(!signs(&mut world) && world.warns(id, "until w4 answers"));
+    world.start(8);
+    assert!(signs(&mut world));
+}
+
+#[test]
+fn c5_a_witness_that_is_reinstalled_on_a_clock_from_before_its_roster_does_not_pass_for_new() {
+    let (mut world, id) = successor_beside_a_dead_witness();
+    world.set_clock(id, -3_600_000);
+    reinstall(&mut world, id);
+    world.run_epochs(3);
+    world.crash(id);
+    world.set_clock(id, 0);
+    world.start(id);
+    assert!(!signs(&mut world) && world.warns(id, "until w4 answers"));
+    world.start(8);
+    assert!(signs(&mut world));
+}
+
+/// Nobody holds a vote of its earlier run. A founder that starts late must vote beside a silent witness.
+#[test]
+#[should_panic(expected = "it votes as a founder")]
+fn known_issue_a_founder_that_is_reinstalled_in_the_first_minutes_does_not_pass_for_a_late_one() {
+    let mut world = World::signing(Plan::of(5, 4));
+    world.crash(5);
+    world.order_rosters(1);
+    world.run_epochs(6);
+    world.crash(8);
+    world.node_mut(5).pinned_key = None;
+    reinstall(&mut world, 5);
+    assert!(!signs(&mut world), "it votes as a founder");
+}
+
 #[test]
 fn c5_a_reinstalled_witness_votes_after_two_epochs_if_all_others_answer() {
     let mut world = World::signing(Plan::of(5, 4));

@@ -27,6 +27,8 @@ use crate::store::Disk;
 use crate::{clock, lock};
 
 const RETRY: Duration = Duration::from_secs(5);
+/// While a station waits for its relays at a start.
+const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 pub struct ReachTask<'a> {
     node: &'a Running<'a>,
@@ -148,6 +150,9 @@ impl<'a> ReachTask<'a> {
         let (mail, gauge) = self.parts.take().context("the reach has failed before")?;
         lock(failed).remove(&archive.reach());
         self.retry_at = None;
+        if setup.pinned_key.is_some() {
+            self.seeking.iter_mut().for_each(Seeking::wait_for_the_relays);
+        }
         let setup = Setup { now: clock::now(), ..setup };
         let reach = Reach::new(&hooks.machine, setup, disk, gauge, links.clone(), ringer);
         let confirmations =
@@ -174,6 +179,10 @@ impl<'a> ReachTask<'a> {
             self.driver = Some(self.build(setup, disk)?);
         }
         let Some(driver) = &mut self.driver else { return Ok(Some(self.rest())) };
+        if self.seeking.as_mut().is_some_and(Seeking::holds_the_start) {
+            driver.hear_the_relays()?;
+            return Ok(Some(Needs { urgent_at: Instant::now() + LOOK_EVERY, ..self.rest() }));
+        }
         let mut needs = driver.turn(turn, has_packets)?;
         needs.bulk_at.take_if(|_| waits);
         self.seeking.iter_mut().for_each(Seeking::review);

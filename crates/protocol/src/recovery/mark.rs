@@ -79,7 +79,7 @@ impl Mark {
         match setup.role {
             _ if !is_lost => {}
             Role::Station => mark.forgotten_before = Epoch::MAX,
-            Role::Witness => mark.standing = Standing::New { since_ms: setup.now.unix_ms },
+            Role::Witness => mark.standing = Standing::UNDATED,
         }
         mark
     }

@@ -46,12 +46,17 @@ pub enum Standing {
     /// The mark names every slot on which it may have had a lock.
     #[default]
     Marked,
-    /// It started without a mark at this time. If the first roster that lists it is dated later, it
-    /// is a newcomer and has nothing to forget. Otherwise it is `Reinstalled`.
+    /// It had started without a mark by this time, on a clock that witnesses confirmed. If the first roster
+    /// that lists it is dated later, it is a newcomer and has nothing to forget. Otherwise it is `Reinstalled`.
     New { since_ms: u64 },
     /// It has lost its mark, and so perhaps a roster. It is `Marked` again, with all of the past as
     /// forgotten, once every other witness or its keeper has shown that it knows the newest roster.
     Reinstalled,
+}
+
+impl Standing {
+    /// A slow clock would make a reinstall look like a newcomer's first start.
+    const UNDATED: Self = Self::New { since_ms: u64::MAX };
 }
 
 /// What a node cannot speak for. It says so in its answers to greetings.
@@ -212,7 +217,7 @@ impl Recovery {
     /// next be called, if nothing happens before.
     pub fn review(&mut self, at: Situation) -> Option<u64> {
         if self.seems_a_founder && at.may_have_run_before() {
-            self.mark.standing = Standing::New { since_ms: at.started.unix_ms };
+            self.mark.standing = Standing::UNDATED;
             (self.seems_a_founder, self.is_unsaved) = (false, true);
         }
         if self.greeting.confirms_the_clock(at) {
@@ -235,17 +240,14 @@ impl Recovery {
         let (first_own, before) = (self.first_own_epoch(at), self.mark.clone());
         self.mark.forgotten_before = self.mark.forgotten_before.min(first_own);
         if let Standing::New { since_ms } = self.mark.standing {
-            // A slow clock may have been set since this start. But the first start came no later than
-            // this one, whatever the clock showed then.
-            let step_ms = at.started_ms().saturating_sub(at.started.unix_ms);
-            let since_ms = since_ms.saturating_add(step_ms).min(at.started_ms());
+            let since_ms = since_ms.min(at.started_ms());
             if let Some(first) = at.first_listing() {
                 let is_new = since_ms < first.schedule.tick_ms(first.from_epoch);
                 self.mark.standing = if is_new { Standing::Marked } else { Standing::Reinstalled };
                 // The log may pass to its roster before that roster's date.
                 self.mark.log_before_ms = since_ms.saturating_sub(first.consensus_delta_ms);
-            } else if let Standing::New { since_ms: saved_ms } = &mut self.mark.standing {
-                *saved_ms = since_ms.min(*saved_ms);
+            } else {
+                self.mark.standing = Standing::New { since_ms };
             }
         }
         let knows_the_rosters = self.is_vouched_for

@@ -46,6 +46,7 @@ impl<'a> Situation<'a> {
 
     /// Whether the log shows that this witness may have been reinstalled, and is no founder that starts late:
     /// the newest record has its vote from before its start, or it had been seated for a whole page by then.
+    /// Only a founder can be late, since any other witness runs before it is seated (O5).
     pub(super) fn may_have_run_before(self) -> bool {
         let started_ms = self.started_ms().min(self.started.unix_ms);
         let has_voted = self.log.head().is_some_and(|head| {
@@ -55,7 +56,10 @@ impl<'a> Situation<'a> {
         let seated = self.first_listing().zip(self.log.state().founding);
         has_voted
             || seated.is_some_and(|(roster, founding)| {
-                let late = roster.from_epoch.max(founding.first_epoch).saturating_add(Page::EPOCHS);
+                let late = match roster.generation {
+                    0 => founding.first_epoch.saturating_add(Page::EPOCHS),
+                    _ => roster.from_epoch,
+                };
                 roster.schedule.tick_ms(late) < started_ms
             })
     }

@@ -13,18 +13,19 @@ fn chain_of(rosters: &Rosters) -> Vec<Amendment> {
     rosters.since(1).iter().filter_map(|it| it.amendment.clone()).collect()
 }
 
-#[test]
-fn o12_a_forged_branch_is_not_picked_though_its_record_is_newer() {
+/// All stations have confirmed their sharing under the roster of this generation. The branches part at 1.
+fn picks_the_true_branch(confirmed_under: u64) -> bool {
     let reach = Reach::founded(4);
     let [(true_chain, true_head), (forged_chain, forged_head)] = [1, 1000].map(|later| {
         let (mut rosters, mut record) =
             (reach.known.rosters.clone(), reach.head(Deed::Failure).value);
         let roster = amend(&mut rosters, later, Change::ToleranceMm(None));
         (record.entry.slot, record.entry.generation) = (record.entry.slot + later, 1);
-        record.state.sharings[0].generation = 1;
+        record.state.sharings[0].generation = confirmed_under;
         (rosters, settled(&roster, Span::one(record.entry.slot), record))
     });
-    let (keep, scope) = (true_head.value.state.sharings[0].keep(), true_chain.newest().scope);
+    let (keep, scope) =
+        (true_head.value.state.sharings[0].keep(), true_chain.get(confirmed_under).unwrap().scope);
     let holding = |seat| {
         let holding =
             Holding { station: station(seat).key(), epoch: EPOCH, sharings: vec![keep.sharing] };
@@ -40,7 +41,18 @@ fn o12_a_forged_branch_is_not_picked_though_its_record_is_newer() {
         holdings: (0..5).map(holding).collect(),
         ..Evidence::default()
     };
-    assert_eq!(evidence.weigh(&reach.known.rosters).unwrap().record, true_head.value);
+    evidence.weigh(&reach.known.rosters).unwrap().record == true_head.value
+}
+
+#[test]
+fn o12_a_forged_branch_is_not_picked_though_its_record_is_newer() {
+    assert!(picks_the_true_branch(1));
+}
+
+#[test]
+#[should_panic(expected = "the forged branch is picked")]
+fn known_issue_a_forged_branch_that_parts_after_the_last_erasure_is_not_picked() {
+    assert!(picks_the_true_branch(0), "the forged branch is picked");
 }
 
 /// It follows the charter, and the charter's authority and all its witnesses have signed it.
