@@ -55,6 +55,23 @@ def test_a_reinstalled_witness_beside_a_dead_one_votes_on_new_epochs_once_vouche
     wait_for("no warning", lambda: "forgotten" not in run("status", basin.directory).stdout)
 
 
+def test_two_witnesses_from_backups_settle_no_old_epoch_until_the_last_is_back(basin, tmp_path):
+    homes = {name: basin.config_file(name).parent for name in ("w1", "w2")}
+    for name in *homes, "w4":
+        basin.kill(name)
+    epoch = basin.reach().epoch_at(time.time() * 1000) + 1
+    time.sleep(2 * basin.plan.period_ms / 1000)
+    for name, home in homes.items():
+        shutil.copytree(home.rename(tmp_path / name), home)
+        basin.start(name)
+    wait_for("the warning", lambda: "until w4 answers" in run("status", basin.directory).stdout)
+    wait_for("a new reading", lambda: basin.latest()["epoch"] > epoch + 5)
+    old = basin.url(f"/v1/reaches/r01/epochs/{epoch}")
+    assert status_of(old) == 503
+    basin.start("w4")
+    wait_for("the old epoch", lambda: status_of(old) == 200)
+
+
 def test_a_word_that_cannot_count_is_refused_with_the_reason(basin):
     basin.kill("w4")
     for ended, reason in [

@@ -4,6 +4,7 @@
 
 mod healing;
 mod many_disks;
+mod restored;
 mod wrong_clocks;
 
 use basin_adversary::sim::{Disk, Loss, NodeId, Plan, Role, World};

@@ -41,6 +41,7 @@ pub(super) struct Mark {
     pub signed_before: Epoch,
     /// The same two, when it last lost a disk.
     pub forgotten_reports_before: Epoch,
+    /// A witness has this only after its mark was put back, and may have had any lock before it.
     pub forgotten_before: Epoch,
 }
 
@@ -66,6 +67,9 @@ impl Mark {
         let has_taken_part = setup.pinned_key.is_some();
         let needs_a_copy = setup.saved.is_empty() || matches!(own, Found::Present(_));
         let is_lost = has_taken_part && needs_a_copy && copy.is_none();
+        // The upgrade from an older format may have had every node's files copied at once.
+        let is_put_back =
+            has_taken_part && setup.is_mark_put_back && matches!(copy, Some(Found::Present(_)));
         let newer = copy.filter(|it| has_taken_part && it.saves() > own.saves());
         let is_disk_old = newer.is_some();
         let mut mark = match newer.unwrap_or(own) {
@@ -77,6 +81,7 @@ impl Mark {
             mark.forgotten_before = mark.forgotten_before.max(mark.signed_before);
         }
         match setup.role {
+            _ if is_put_back => mark.forgotten_before = Epoch::MAX,
             _ if !is_lost => {}
             Role::Station => mark.forgotten_before = Epoch::MAX,
             Role::Witness => mark.standing = Standing::UNDATED,

@@ -11,12 +11,14 @@
 //! else says that it has forgotten too. Every lock since that round is of the settled value.
 //!
 //! A witness without a mark may have forgotten rosters as well, and votes on nothing: see [`Standing`].
+//! One whose mark may be an old copy waits as `put_back.rs` says.
 //!
 //! This file holds the states and their changes, and `voting.rs` answers [`Recovery::may_vote`].
 
 mod greeting;
 mod lock_rounds;
 pub mod mark;
+mod put_back;
 mod situation;
 #[cfg(test)]
 mod tests;
@@ -210,6 +212,7 @@ impl Recovery {
             self.mark.epochs.clear(run.span);
         }
         self.mark.standing = Standing::Marked;
+        self.mark.forgotten_before = 0;
         self.restore_the_log(0);
     }
 
@@ -225,6 +228,7 @@ impl Recovery {
         }
         if self.mark.standing == Standing::Marked {
             self.restore(at);
+            self.trust_the_mark_again(at);
         }
         let is_undated = self.mark.standing != Standing::Marked
             || self.mark.forgotten_before > self.first_own_epoch(at);

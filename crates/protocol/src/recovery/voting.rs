@@ -84,7 +84,8 @@ impl Recovery {
         let roster = at.rosters.at(span.first);
         span.first >= self.first_own_epoch(at)
             || (self.has_heard_the_signers(at, span.first)
-                && self.has_asked_around(at, roster, Told::ThePast))
+                && self.has_asked_around(at, roster, Told::ThePast)
+                && !self.doubts_its_mark(roster, span.first))
     }
 
     fn knows_enough_of_the_log(&self, at: Situation, roster: &KnownRoster) -> bool {
@@ -93,6 +94,7 @@ impl Recovery {
         let is_new = !at.is_seated(at.rosters.in_force(at.started_ms()))
             && at.started_ms() <= at.last_record_ms().saturating_add(roster.consensus_delta_ms);
         self.roster_of_a_forgotten_record(at).is_none()
+            && !self.doubts_its_mark_on_the_log(at, roster)
             && (is_new || self.has_asked_around(at, roster, Told::ThePresent))
     }
 
@@ -122,7 +124,7 @@ impl Recovery {
 
     /// Whether every quorum of the epoch's witnesses includes one that has run since before it, and has
     /// told all that it holds. If there was a permit, only a liar among those can have hidden its lock.
-    fn is_witnessed(&self, roster: &KnownRoster, epoch: Epoch) -> bool {
+    pub(super) fn is_witnessed(&self, roster: &KnownRoster, epoch: Epoch) -> bool {
         let mut running = roster.witnesses.clone();
         running.retain(|it| self.greeting.has_run_through(&it.key, epoch));
         let others = roster.witnesses.len() - self.greeting.count_remembering(&running, epoch);

@@ -26,7 +26,10 @@ impl Recovery {
             let why = self.why(at, roster, |it| it.has_the_next_record(at));
             format!("this witness has forgotten its votes on the log's next record{why}. {WAY_OUT}")
         });
-        [of_epochs, of_the_log, self.of_the_stations(at)].into_iter().flatten().collect()
+        [of_epochs, of_the_log, self.of_a_mark_that_was_put_back(at), self.of_the_stations(at)]
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     fn of_a_lost_mark(&self, at: Situation) -> String {
