@@ -19,7 +19,9 @@ def test_a_station_asks_its_relay_first_and_goes_on_if_that_hangs(tmp_path: Path
         basin.up()
         basin.kill("r01-s01")
         config, line = basin.config_file("r01-s01"), 'relays = ["{}:{}"]'
-        config.write_text(re.sub("relays = .*", line.format(*relay.getsockname()), config.read_text()))
+        config.write_text(
+            re.sub("relays = .*", line.format(*relay.getsockname()), config.read_text())
+        )
         # Only a witness can give it this outcome.
         url = basin.url(f"/v1/reaches/r01/epochs/{basin.next_outcome()['epoch']}", "r01-s01")
 

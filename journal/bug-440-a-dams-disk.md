@@ -8,6 +8,6 @@
 
 **Fix.** A thread writes, and tries again each second. The dam gives a write one second, without blocking Modbus, so that on a sound disk what is shown is saved.
 
-**Tests.** `disk::tests`, `evidence_is_kept_after_its_directory_was_moved_away`.
+**Tests.** `disk::tests`, `evidence_is_kept_after_its_directory_was_moved_away`. The alarm is logged without waiting for that thread: `test_the_log_holds_every_conflict_…`.
 
 **Cost.** When a disk begins to hang, news is shown one second late, once.
