@@ -4,12 +4,14 @@ import json
 import os
 import subprocess
 import urllib.error
+from pathlib import Path
 
 import pytest
+from basincheck.rig import sandbox
 
 from support.basin import small_basin
 from support.clock import Clock
-from support.system import BASIN, get, get_json, status_of, wait_for
+from support.system import BASIN, get, get_json, lack, running, status_of, wait_for
 
 STATION = "r01-s01"
 # The limit, a file of outcomes, and a few pages.
@@ -67,3 +69,16 @@ def test_old_epochs_go_only_if_the_witnesses_hold_them_and_come_back_on_request(
         history.write_bytes(subprocess.check_output(export))
         key.write_bytes(basin.key_pem())
         subprocess.run([BASIN, "audit", "--key", key, history], check=True)
+
+        # The export has brought the old files back. The station now starts on a disk that they fill.
+        if not sandbox.is_available():
+            lack("a mount namespace")
+        basin.kill(STATION)
+        (basin.directory / f"{STATION}.restarts.log").unlink()
+        script = f"""
+            cd {config.parent}; mv data full; mkdir data; mount -t tmpfs -o size=16M card data
+            cp -r full/. data; cat /dev/zero >data/rest || true
+            exec {BASIN} station {config} 2>{basin.directory}/{STATION}.restarts.log"""
+        with running("unshare", "--map-root-user", "--mount", "sh", "-ec", script) as station:
+            archive = Path(f"/proc/{station.pid}/root{archive}")
+            wait_for("the deletion", lambda: has_logged("No space") and has_logged("deleted old"))

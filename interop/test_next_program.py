@@ -31,13 +31,19 @@ else:
 """
 
 
-def test_nodes_change_only_to_a_working_program_and_only_on_the_order(tmp_path, monkeypatch):
+def next_program(tmp_path, monkeypatch):
+    """Its version, and its file, which is still empty."""
     said = subprocess.check_output([BASIN, "--version"], text=True)
     version = int(re.search(r"(\d+) of the wire format", said)[1]) + 1
     program = tmp_path / f"wire-{version}/basin"
     program.parent.mkdir()
     program.touch(0o755)
     monkeypatch.setenv("BASIN_PROGRAMS", str(tmp_path))
+    return version, program
+
+
+def test_nodes_change_only_to_a_working_program_and_only_on_the_order(tmp_path, monkeypatch):
+    version, program = next_program(tmp_path, monkeypatch)
 
     def install(refused):
         program.write_text(NEXT.format(python=sys.executable, version=version, refused=refused))
@@ -73,3 +79,12 @@ def test_nodes_change_only_to_a_working_program_and_only_on_the_order(tmp_path, 
         basin.config_file("r01-s01").with_name("started").unlink()
         basin.start("r01-s01")
         wait_for("the new program again", lambda: "r01-s01" in started())
+
+
+def test_a_founder_without_a_key_follows_witnesses_that_have_changed(tmp_path, monkeypatch):
+    version, program = next_program(tmp_path, monkeypatch)
+    program.write_text(NEXT.format(python=sys.executable, version=version, refused="nobody"))
+    with small_basin(tmp_path) as basin:
+        station = basin.config_file("r01-s01")
+        with running(program, "witness", basin.config_file("w1")), running(BASIN, "station", station):
+            wait_for("the next program", station.with_name("started").exists)

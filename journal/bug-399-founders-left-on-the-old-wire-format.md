@@ -8,6 +8,6 @@
 
 **Fix.** A station that has never had a key follows its witnesses, once so many have changed that one is honest.
 
-**Tests.** None in the repository yet.
+**Tests.** `test_a_founder_without_a_key_follows_witnesses_that_have_changed`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** `join` replaces an empty identity, and waits out the lock if that is held. Both ways of setting a version have one check.
 
-**Tests.** `cli/slips.rs` has the first and the last.
+**Tests.** `cli/slips.rs` has all three.
 
 **Cost.** None.

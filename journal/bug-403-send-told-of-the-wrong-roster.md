@@ -8,6 +8,6 @@
 
 **Fix.** A roster is matched by the list's signature, or must still stand. The rosters that were told of are kept as a set.
 
-**Tests.** `a_change_that_another_list_made_counts_only_while_it_stands`. The second has no test in the repository.
+**Tests.** `a_change_that_another_list_made_counts_only_while_it_stands` and `an_earlier_step_that_is_enacted_later_…`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** `charter` and `backup check --keys` refuse a key that the desk shows to be replaced. A founder follows the rosters by which its authority has handed over.
 
-**Tests.** `a_replaced_key_is_told_from_a_present_or_a_new_one`. The founders' part has no test in the repository.
+**Tests.** `a_replaced_key_is_told_from_a_present_or_a_new_one` and `test_a_founder_follows_its_authority_to_a_new_key`.
 
 **Cost.** None.

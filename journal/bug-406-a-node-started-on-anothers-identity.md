@@ -8,6 +8,6 @@
 
 **Fix.** A node refuses a reach whose roster gives its key and its name to two members. A newcomer refuses if it cannot write beside its identity.
 
-**Tests.** `a_witness_does_not_start_on_anothers_identity`. The newcomer has no test.
+**Tests.** `a_witness_does_not_start_on_anothers_identity` and `test_a_newcomer_that_could_not_save_its_roster_does_not_start`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** It waits only for its last page and those of the outcomes that it holds, and fetches them. The key is loaded into the heap, and the stack is then wiped. Having a leaver restart itself was rejected, because that cuts its clients off.
 
-**Still open.** In a release build, two copies remained outside the first stack, probably on those of ended threads. A restart may be needed after all.
+Bug 593 removed the copies on other threads.
 
 **Tests.** `r4_a_witness_that_no_reach_needs_…` searches the stack. `r4_a_leaver_needs_no_page_of_epochs_that_it_holds_nothing_of`.
 

@@ -22,7 +22,7 @@ use crate::retention::Retention;
 use crate::rosters::Chain;
 use crate::scrub::ReadingBack;
 use crate::standing::Standing;
-use crate::store::{Durability, MissedProofs};
+use crate::store::{Durability, MissedProofs, Runs};
 use crate::wire::{MAX_PROOFS_PER_ANSWER, OutcomeJson, PageJson};
 use crate::{Conflict, DiskSpace, MissedRun, Pages, Store, StoreError, lock};
 
@@ -79,6 +79,8 @@ struct Shared {
     schedule: Schedule,
     store: Store,
     pages: Pages,
+    /// What the pages that have been read list so. A long outage leaves hundreds of them.
+    undecided: Mutex<Runs>,
     /// Held while outcomes or a page are recorded, so that no `missed` slips in under a page.
     recording: Mutex<()>,
     keyed: Mutex<Option<Keyed>>,
@@ -110,6 +112,7 @@ impl Archive {
             schedule,
             store: Store::open(dir, reach)?,
             pages: Pages::open(dir, reach)?,
+            undecided: Mutex::default(),
             recording: Mutex::default(),
             keyed: Mutex::default(),
             pinned_epoch: Mutex::default(),
@@ -298,13 +301,19 @@ impl Archive {
 
     /// The newest gap that ought to be filled: one that no page lists as undecided (K8).
     pub fn newest_owed(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
-        let (first, mut gap) = (*epochs.start(), self.newest_gap(epochs)?);
-        while let Some(signed) = self.page(gap).filter(|it| it.page.undecided.contains(&gap)) {
-            while signed.page.undecided.contains(&gap) {
-                gap = (first < gap).then(|| self.newest_gap(first..=gap - 1))??;
+        let (first, mut last) = epochs.into_inner();
+        loop {
+            let gap = self.newest_gap(first..=last)?;
+            last = lock(&self.0.undecided).greatest_absent(first..=gap)?;
+            if last == gap {
+                let listed = self.page(gap).map(|it| it.page.undecided).unwrap_or_default();
+                if !listed.contains(&gap) {
+                    return Some(gap);
+                }
+                let mut undecided = lock(&self.0.undecided);
+                listed.into_iter().for_each(|epoch| undecided.insert(epoch..=epoch));
             }
         }
-        Some(gap)
     }
 
     /// The newest epoch of the range that has an outcome.

@@ -1,25 +1,28 @@
 //! Limiting an archive's history. What is deleted becomes a gap like any other, so it is fetched when a
 //! client asks for it, and is `unknown` until then.
 
+use std::num::NonZero;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
-use std::time::Duration;
+use std::sync::{Mutex, OnceLock};
+use std::time::{Duration, Instant};
 
 use basin_reading::{Epoch, Page};
 
-use crate::{Archive, StoreError, now_ms};
+use crate::{Archive, StoreError, lock, now_ms};
 
 /// The next page is checked and scored against those before it.
 const LEAST_PAGED_EPOCHS: u64 = 4 * Page::EPOCHS;
 /// What was fetched for a client stays for so long, so that its answer or its export can finish.
 const FETCHED_STAYS: Duration = Duration::from_secs(600);
 
-/// Each is a number of epochs, if there is a limit.
 #[derive(Default)]
 pub(crate) struct Retention {
+    /// These two are numbers of epochs, if there is a limit.
     kept: OnceLock<u64>,
     copied: OnceLock<u64>,
+    /// The bytes a second at which old history is copied, and when the next may be asked for.
+    pace: OnceLock<(NonZero<u64>, Mutex<Instant>)>,
 }
 
 /// One file of outcomes or pages.
@@ -40,6 +43,22 @@ impl Archive {
     /// first call counts.
     pub fn limit_copying(&self, copied: Duration) {
         self.retention().copied.get_or_init(|| self.epochs_in(copied));
+    }
+
+    /// For an owner that copies over HTTP. Only the first call counts.
+    pub fn pace_copying(&self, bytes_per_s: NonZero<u64>) {
+        self.retention().pace.get_or_init(|| (bytes_per_s, Instant::now().into()));
+    }
+
+    /// Books so many bytes of old history, and returns how long to wait before asking for them.
+    pub fn book_copying(&self, bytes: u64) -> Duration {
+        let Some((bytes_per_s, free_at)) = self.retention().pace.get() else {
+            return Duration::ZERO;
+        };
+        let (mut free_at, now) = (lock(free_at), Instant::now());
+        let wait = free_at.saturating_duration_since(now);
+        *free_at = now + wait + Duration::from_millis(bytes * 1000 / *bytes_per_s);
+        wait
     }
 
     fn epochs_in(&self, time: Duration) -> u64 {

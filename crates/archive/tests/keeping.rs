@@ -136,3 +136,18 @@ fn damage_that_keeps_a_files_length_and_date_is_a_gap_before_a_witness_is_remove
     rot(&File::options().write(true).open(old_file(dir.path())).unwrap());
     assert_eq!(newest_gap_for(2), Some(OLD));
 }
+
+/// A node asks several times in each epoch, for ever.
+#[test]
+fn the_undecided_pages_of_an_outage_are_read_only_once() {
+    let dir = tempfile::tempdir().unwrap();
+    let archive = open(dir.path());
+    let mut pages = Vec::from_iter((1..200).map(|it| page_of(it * Page::EPOCHS)));
+    pages.iter_mut().for_each(|it| it.page.undecided = it.page.epochs().collect());
+    archive.record_pages(&pages).unwrap();
+    let last = 200 * Page::EPOCHS - 1;
+    assert_eq!(archive.newest_owed(0..=last), Some(Page::EPOCHS - 1));
+    fs::remove_dir_all(dir.path()).unwrap();
+    assert_eq!(archive.newest_owed(Page::EPOCHS..=last), None);
+    assert_eq!(archive.newest_owed(0..=last + 1), Some(last + 1));
+}

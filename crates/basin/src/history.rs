@@ -18,7 +18,8 @@ const READ_BYTES: usize = 64 * 1024;
 
 #[derive(clap::Args)]
 pub struct AuditArgs {
-    /// The reach's key, as /v1/reaches/{reach}/key.pem gives it
+    /// The reach's key, from the authority or another source that you trust. A key from the server
+    /// that gave the file proves nothing, since that server could have made both
     #[arg(long, value_name = "PEM")]
     key: PathBuf,
     // Lets an excerpt pass. Off, since a history without its first or last page would pass too.

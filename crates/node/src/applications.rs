@@ -7,6 +7,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -17,7 +18,8 @@ use axum::response::Response;
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use basin_archive::{Cache, Origin, Refusal};
-use basin_reading::ReachId;
+use basin_protocol::statement::Digest;
+use basin_reading::{Member, ReachId};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -42,6 +44,17 @@ impl Application {
     /// A site sends it again so often. A witness forgets it once three in a row have not come.
     pub const RENEWAL: Duration = Duration::from_secs(30);
 
+    /// `token` is the enrolment's.
+    pub fn new(token: &str, member: Member) -> Self {
+        let tag = Digest::of("application", &(token, &member)).to_string()[..32].into();
+        Self { tag, entry: member.into() }
+    }
+
+    /// Where `basin join` leaves a witness that token.
+    pub fn token_path(identity: &std::path::Path) -> PathBuf {
+        identity.with_extension("token")
+    }
+
     /// Its size counts as the list shows it, which may be longer than it was sent.
     fn is_well_formed(&self) -> bool {
         let is_short = serde_json::to_vec(self).is_ok_and(|it| it.len() <= MAX_APPLICATION_BYTES);
@@ -53,31 +66,54 @@ impl Application {
 #[derive(Clone, Default)]
 pub(crate) struct Applications(Arc<Mutex<List>>);
 
-/// The one that was renewed longest ago comes first.
 #[derive(Default)]
-struct List(VecDeque<(Origin, Application, Instant)>);
+struct List {
+    /// The one that was renewed longest ago comes first.
+    entries: VecDeque<Entry>,
+    token: Option<String>,
+}
+
+struct Entry {
+    origin: Origin,
+    application: Application,
+    has_the_token: bool,
+    renewed: Instant,
+}
 
 impl List {
     fn expire(&mut self, now: Instant) {
-        self.0.retain(|(.., renewed)| now < *renewed + Application::RENEWAL * 7 / 2);
+        self.entries.retain(|it| now < it.renewed + Application::RENEWAL * 7 / 2);
     }
 
-    /// When the list is full, the address with the most applications loses its oldest. So a flood
-    /// displaces only itself, unless it has more addresses than the list has room.
+    /// When the list is full, one that lacks the enrolment's token goes before any that has it. Among
+    /// those, the address with the most applications loses its oldest.
     fn add(&mut self, origin: Origin, application: Application, now: Instant) {
         self.expire(now);
-        self.0.retain(|it| (it.0, &it.1) != (origin, &application));
-        self.0.push_back((origin, application, now));
-        if self.0.len() > MAX_APPLICATIONS {
+        let genuine =
+            self.token.as_ref().map(|it| Application::new(it, application.entry.clone().into()));
+        let has_the_token = genuine.is_some_and(|it| it.tag == application.tag);
+        // The list is public, so strangers' copies of a genuine one must take no more room.
+        self.entries
+            .retain(|it| it.application != application || (it.origin != origin && !has_the_token));
+        self.entries.push_back(Entry { origin, application, has_the_token, renewed: now });
+        if self.entries.len() > MAX_APPLICATIONS {
             let mut counts = BTreeMap::<_, usize>::new();
-            self.0.iter().for_each(|it| *counts.entry(it.0).or_default() += 1);
-            let ranked = self.0.iter().enumerate().map(|(at, it)| (Reverse(counts[&it.0]), at));
-            self.0.remove(ranked.min().map_or(0, |(_, at)| at));
+            self.entries.iter().for_each(|it| *counts.entry(it.origin).or_default() += 1);
+            let rank =
+                |(at, it): (usize, &Entry)| (it.has_the_token, Reverse(counts[&it.origin]), at);
+            let least = self.entries.iter().enumerate().map(rank).min();
+            self.entries.remove(least.map_or(0, |(.., at)| at));
         }
     }
 }
 
 impl Applications {
+    /// A witness that has not been through `basin join` has none.
+    pub fn read_token(&self, identity: &std::path::Path) {
+        let token = std::fs::read_to_string(Application::token_path(identity)).ok();
+        self.lock().token = token;
+    }
+
     pub fn routes(&self, charters: BTreeMap<ReachId, Arc<CharterFile>>) -> Router {
         let charters = Arc::new(charters);
         let charter = async move |Path(reach): Path<String>| {
@@ -99,7 +135,7 @@ impl Applications {
 async fn show(State(applications): State<Applications>) -> Response {
     let mut list = applications.lock();
     list.expire(Instant::now());
-    Cache::Never.on(Json(Vec::from_iter(list.0.iter().map(|it| &it.1))))
+    Cache::Never.on(Json(Vec::from_iter(list.entries.iter().map(|it| &it.application))))
 }
 
 async fn take(
@@ -138,8 +174,11 @@ mod tests {
         let (mut list, now) = (List::default(), Instant::now());
         (0..30).for_each(|number| add(&mut list, 0, format!("r01-s{number}"), now));
         (0..3000).for_each(|number| add(&mut list, 1 + number % 20, number, now));
-        assert_eq!(list.0.len(), MAX_APPLICATIONS);
-        assert_eq!(list.0.iter().filter(|it| it.1.entry.name.starts_with("r01")).count(), 30);
+        assert_eq!(list.entries.len(), MAX_APPLICATIONS);
+        assert_eq!(
+            list.entries.iter().filter(|it| it.application.entry.name.starts_with("r01")).count(),
+            30
+        );
     }
 
     #[test]
@@ -153,12 +192,17 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "pushed off")]
-    fn known_issue_a_thousand_addresses_push_a_site_off_the_list() {
-        let (mut list, now) = (List::default(), Instant::now());
-        add(&mut list, 0, "w5", now);
+    fn a_thousand_addresses_push_no_enrolled_site_off_the_list() {
+        let (mut list, now) =
+            (List { token: Some("token".into()), ..List::default() }, Instant::now());
+        let (name, key, [peer, http]) = ("w5".into(), NodeKey([1; 32]), ["a:1"; 2].map(Into::into));
+        let application = Application::new("token", Member { name, key, peer, http });
+        list.add(Origin::of(Ipv4Addr::LOCALHOST.into()), application, now);
         (1..=1000).for_each(|number| add(&mut list, number, number, now));
-        assert!(list.0.iter().any(|it| it.1.entry.name == "w5"), "the site is pushed off");
+        assert!(
+            list.entries.iter().any(|it| it.application.entry.name == "w5"),
+            "the site is pushed off"
+        );
     }
 
     #[test]
@@ -166,6 +210,9 @@ mod tests {
         let (mut list, began) = (List::default(), Instant::now());
         add(&mut list, 1, "gone", began);
         (0..5).for_each(|round| add(&mut list, 1, "here", began + Application::RENEWAL * round));
-        assert_eq!(Vec::from_iter(list.0.iter().map(|it| &it.1.entry.name)), ["here"]);
+        assert_eq!(
+            Vec::from_iter(list.entries.iter().map(|it| &it.application.entry.name)),
+            ["here"]
+        );
     }
 }

@@ -5,10 +5,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use basin_archive::{Archive, Keyed};
+use basin_protocol::consensus::Settled;
+use basin_protocol::log::Record;
 use basin_protocol::observer;
 use basin_protocol::roster::Rosters;
-use basin_protocol::statement::Digest;
-use basin_reading::ReachId;
+use basin_protocol::statement::{Digest, decode};
+use basin_reading::{Epoch, GroupKey, ReachId};
 
 use crate::{data_format, files, keys, process};
 
@@ -69,7 +71,8 @@ impl Home<'_> {
             archive.expect_key(first_epoch);
         }
         if let Ok(proof) = fs::read(self.restored_proof_path(charter.reach))
-            && let Some((key, first_epoch)) = observer::key(rosters, &proof)
+            && let Some((key, first_epoch)) =
+                observer::key(rosters, &proof).or_else(|| key_by_the_first_page(&archive, &proof))
             && keys::load_pin(&pin_path)? == Some(key)
         {
             archive.publish_key(Keyed { key, first_epoch, proof: proof.into() });
@@ -105,4 +108,13 @@ impl Home<'_> {
             .and_then(|()| claim(&self.archive_dir(reach), "charter", scope))
             .with_context(|| format!("cannot use {}", dir.display()))
     }
+}
+
+/// A backup's proof may be of another roster than the newest here. The reach's first page then bears its
+/// first epoch out, since the pinned key has signed that.
+fn key_by_the_first_page(archive: &Archive, proof: &[u8]) -> Option<(GroupKey, Epoch)> {
+    let founding = decode::<Settled<Record>>(proof).ok()?.value.state.founding?;
+    let page = archive.page(founding.first_epoch)?.page;
+    let is_the_first = (page.first_epoch, page.previous) == (founding.first_epoch, [0; 32]);
+    is_the_first.then_some((founding.group_key()?, founding.first_epoch))
 }

@@ -297,6 +297,17 @@ pub trait Ledger {
     /// The newest epoch of the range that has none.
     fn newest_gap(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch>;
 
+    /// The newest gap that ought to be filled: one that no page lists as undecided (K8).
+    fn newest_owed(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
+        let (first, mut gap) = (*epochs.start(), self.newest_gap(epochs)?);
+        while let Some(signed) = self.page(gap).filter(|it| it.page.undecided.contains(&gap)) {
+            while signed.page.undecided.contains(&gap) {
+                gap = (first < gap).then(|| self.newest_gap(first..=gap - 1))??;
+            }
+        }
+        Some(gap)
+    }
+
     /// The proofs of the missed runs that overlap this short range, but for those that pages cover.
     fn missed_proofs(&self, epochs: RangeInclusive<Epoch>) -> Vec<Bytes>;
 

@@ -198,3 +198,19 @@ fn r4_a_witness_is_removed_only_once_the_others_have_read_their_history_back() {
     world.node_mut(B).disk.is_unread = false;
     see_through(&mut world, MINUTE_MS);
 }
+
+/// It was away when the page of its first outcomes was signed.
+#[test]
+fn r4_a_leaver_that_copies_no_history_fetches_the_pages_of_its_own_outcomes() {
+    let mut world = World::signing(Plan { backfill_bytes_per_s: 0, ..Plan::of(5, 4) });
+    let early = world.run_epochs(4).start;
+    world.crash(A);
+    world.run_epochs(5 * Page::EPOCHS);
+    world.start(A);
+    world.run_epochs(6);
+    assert!(world.node(A).disk.page(early).is_none());
+    let steps = replacing_a(&mut world);
+    send(&mut world, steps);
+    world.run_epochs(Page::EPOCHS + 12);
+    assert!(world.node(A).disk.page(early).is_some());
+}

@@ -113,7 +113,7 @@ impl<'a> Delivery<'a> {
                 return Ok(made);
             }
             // That wait may take days, and a stolen station's share cannot be left so long untold.
-            let untold = Vec::from_iter(made.into_iter().filter(|it| !told_of.contains(it)));
+            let untold = untold(made, &told_of);
             if awaits_somebody && !untold.is_empty() {
                 tell_of_old_shares(courier, &untold).await?;
                 told_of.extend(untold);
@@ -199,6 +199,12 @@ impl<'a> Delivery<'a> {
     }
 }
 
+/// Rosters are `made` in the order of their steps, which need not be that of their enactment.
+fn untold(mut made: Vec<u64>, told_of: &[u64]) -> Vec<u64> {
+    made.retain(|it| !told_of.contains(it));
+    made
+}
+
 #[cfg(test)]
 mod tests {
     use basin_protocol::orders::rehearsal::enact;
@@ -223,5 +229,17 @@ mod tests {
         let back = enact(rosters.newest(), DATE + 9, back, &authority, &witnesses).unwrap();
         rosters.add(&back, 0).unwrap();
         assert!(!is_made(&rosters));
+    }
+
+    #[test]
+    fn an_earlier_step_that_is_enacted_later_is_the_one_that_is_told_of() {
+        assert_eq!(untold(vec![2, 1], &[1]), [2]);
+    }
+
+    #[test]
+    fn a_retire_is_advised_only_once_an_erasure_has_had_its_time() {
+        let quiet = |wait| Stage::Listed(Some(StepState::Waiting(wait))).quiet();
+        assert!(quiet(Wait::OldShares("s1".into())) >= ERASURE_PATIENCE);
+        assert!(quiet(Wait::Newcomer("s6".into())) < ERASURE_PATIENCE);
     }
 }

@@ -15,10 +15,14 @@ use super::standing::Standing;
 use super::{calibrations, words};
 use crate::system::note;
 
+/// A `cancel` row is meant for lists that are still to be sent too.
+const ALL_LISTS: u64 = u64::MAX;
+
 /// It travels with its list, unsigned: a false one can only make the sender refuse or say less.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Succession {
-    /// The number of the newest list that the plan knew of. `None` if it cancels whatever there is.
+    /// The number of the newest list that the plan knew of. `None` without a plan, and [`ALL_LISTS`] for
+    /// a `cancel` row. Both cancel whatever there is.
     planned_after: Option<u64>,
     /// The unfinished steps that the plan left out on purpose.
     pub taken_back: Vec<Change>,
@@ -35,7 +39,7 @@ impl Succession {
         let unfinished = standing.unfinished_steps().iter().map(|it| it.change.clone());
         let repeats = standing.unfinished_erasure().map(|it| it.is_subset(&list.without));
         Self {
-            planned_after: (!cancels_all).then_some(standing.last_number),
+            planned_after: Some(if cancels_all { ALL_LISTS } else { standing.last_number }),
             repeated: unfinished.filter(|it| !taken_back.contains(it)).collect(),
             taken_back,
             spared: standing.old_sharing.filter(|_| repeats == Some(false)),
@@ -63,6 +67,14 @@ impl Succession {
         let last = standing.last_number;
         let stands =
             |change: &Change| standing.unfinished_steps().iter().any(|it| it.change == *change);
+        let has_cancelled_nothing = self.taken_back.iter().any(stands)
+            || (self.spared.is_some()
+                && standing.unfinished_erasure().is_some_and(|it| !it.is_subset(&list.without)));
+        ensure!(
+            live < list.number || !has_cancelled_nothing,
+            "{}: the orders are stale, for list {live} has taken their place, and repeats what they were to cancel. Make a new plan",
+            register.reach()
+        );
         let revives = !self.repeated.iter().all(stands)
             || (self.repeats_a_retire && standing.unfinished_erasure().is_none());
         ensure!(
@@ -87,8 +99,11 @@ impl Succession {
                 || matches!((new, old), (Change::Recalibrate(_), Change::Recalibrate(_)))
         };
         for (generation, change) in register.changes().take_while(|(it, _)| *it > planned_at) {
+            let origin = courier.roster(generation)?.amendment.as_ref().and_then(|it| it.origin());
+            let was_to_be_killed = self.planned_after == Some(ALL_LISTS)
+                && origin.is_some_and(|(number, _)| number < list.number);
             ensure!(
-                !self.taken_back.contains(change)
+                !(was_to_be_killed || self.taken_back.contains(change))
                     || list.steps.iter().any(|it| overwrites(&it.change, change)),
                 "{}: too late to cancel the order to {}, which is enacted as roster {generation}. Undo \
                  it with another order",

@@ -36,7 +36,12 @@ pub fn make(key_path: &Path, desk: Option<&Path>, output: &Path) -> Result<()> {
     })?;
     desk.into_iter()
         .try_for_each(|it| check_is_the_authority(public, it, &registers))
-        .with_context(|| format!("cannot back up {}", key_path.display()))?;
+        .with_context(|| {
+            format!(
+                "{} can be backed up only with --key-only, in place of --dir",
+                key_path.display()
+            )
+        })?;
     let numbers = Numbers::of(key_path, output);
     let reaches = registers.iter().map(|it| {
         Ok((
@@ -66,7 +71,7 @@ fn check_is_the_authority(key: NodeKey, desk: &Path, registers: &[Register]) -> 
             .map(|it| it.newest().settings.authority)
             .chain(enrolled)
             .any(|it| it == key),
-        "it is the authority of no reach in {}. For a key that has yet to take over, give --key-only in place of --dir",
+        "the key is the authority of no reach in {}",
         desk.display()
     );
     Ok(())
@@ -83,8 +88,11 @@ impl Saved {
         let registers =
             self.reaches.iter().map(|(chain, _)| chain.check()).collect::<Result<Vec<_>>>()?;
         let public = open_copy(&self.key, &passphrase_of(backup)?)?;
-        desk.into_iter()
-            .try_for_each(|it| Register::check_is_not_replaced(&Register::open_any(it)?, public))?;
+        if let Some(desk) = desk {
+            let newest = Register::open_any(desk)?;
+            Register::check_is_not_replaced(&newest, public)?;
+            check_is_the_authority(public, desk, &newest)?;
+        }
         let mut verdict = "The backup is sound, and the passphrase opens its key.".into();
         if let Some(dir) = to {
             self.restore(dir, &registers)

@@ -30,7 +30,8 @@ pub struct Coverage {
     readings: Vec<Reading>,
     /// The epoch after the newest page, and that page's digest.
     paged: Option<(Epoch, [u8; 32])>,
-    newest_reading: Epoch,
+    /// The newest epoch that has a reading, or is known to have come.
+    newest_epoch: Epoch,
     is_from_the_start: bool,
     first_lack: Option<Lack>,
 }
@@ -51,10 +52,15 @@ impl Coverage {
 
     pub fn add_reading(&mut self, reading: Reading) {
         self.close_pages_before(reading.epoch);
-        self.newest_reading = self.newest_reading.max(reading.epoch);
+        self.newest_epoch = self.newest_epoch.max(reading.epoch);
         if self.unclosed.front().is_some_and(|it| it.epochs().contains(&reading.epoch)) {
             self.readings.push(reading);
         }
+    }
+
+    /// The log's newest record lies beside the identity, and so shows a data directory that is old.
+    pub fn expect_pages_before(&mut self, first_unpaged: Option<Epoch>) {
+        self.newest_epoch = self.newest_epoch.max(first_unpaged.unwrap_or(0));
     }
 
     /// The witness has seen that it holds every outcome of a reach that has no page yet.
@@ -76,7 +82,7 @@ impl Coverage {
         self.close_pages_before(Epoch::MAX);
         self.first_lack.or(match self.paged {
             None => (!self.is_from_the_start).then_some(Lack::AnyPage),
-            Some((end, _)) => (self.newest_reading.saturating_sub(end) >= MOST_UNPAGED_EPOCHS)
+            Some((end, _)) => (self.newest_epoch.saturating_sub(end) >= MOST_UNPAGED_EPOCHS)
                 .then_some(Lack::Page(end)),
         })
     }

@@ -13,8 +13,10 @@ use basin_archive::Archive;
 use basin_archive::snapshot::{outcomes_on_disk, pages_on_disk};
 use basin_node::keys::{load_first_epoch, load_pin, pin_path, save_pin};
 use basin_node::{Charters, Home, WitnessConfig};
+use basin_protocol::consensus::Settled;
+use basin_protocol::log;
 use basin_protocol::roster::Rosters;
-use basin_protocol::statement::Digest;
+use basin_protocol::statement::{Digest, decode};
 use basin_reading::{Epoch, GroupKey, Outcome, ReachId, Reading, Schedule, SignedReading};
 use basin_relay::wire::text::Text;
 use rayon::prelude::*;
@@ -52,8 +54,14 @@ pub fn make(config: &Path, output: &Path) -> Result<()> {
         };
         let reach = Reach { id, schedule: rosters.schedule(), charter, key: key.to_bytes() };
         let first_epoch = load_first_epoch(&pin_path(home.identity, id));
-        tallies.push(copy(reach, first_epoch, &dir, &mut writer)?);
-        home.proof_of_key(id).map(|it| writer.add(&Record::ProofOfKey(it))).transpose()?;
+        // It is read first, since the backup must reach the newest page that it names.
+        let proof = home.proof_of_key(id).map(Record::ProofOfKey);
+        let mut tally = copy(reach, first_epoch, &dir, &mut writer)?;
+        if let Some(proof) = proof {
+            tally.count(&proof);
+            writer.add(&proof)?;
+        }
+        tallies.push(tally);
     }
     charters.require_one()?;
     ensure!(!tallies.is_empty(), "{} has no history to back up", home.name);
@@ -340,7 +348,12 @@ impl Tally {
                 }
                 self.readings += readings.len() as u64;
             }
-            Record::ProofOfKey(proof) => self.proof_of_key = Some(proof.clone()),
+            Record::ProofOfKey(proof) => {
+                let head = decode::<Settled<log::Record>>(proof).ok();
+                self.coverage
+                    .expect_pages_before(head.and_then(|it| it.value.state.first_unpaged()));
+                self.proof_of_key = Some(proof.clone());
+            }
             Record::FromTheStart => self.coverage.trust_its_start(),
             Record::Authority(_) | Record::Reach(_) => {}
         }

@@ -21,7 +21,7 @@ use basin_protocol::roster::Rosters;
 
 use self::charters::Found;
 pub use self::view::ReachView;
-use crate::joining::missing::warn_of_missing_reaches;
+use crate::joining::missing::{warn_of_missing_alerts, warn_of_missing_reaches};
 use crate::system::{now_ms, say};
 
 #[derive(clap::Args)]
@@ -48,7 +48,11 @@ pub async fn run(args: Args) -> Result<()> {
     if let Some(address) = &args.serve {
         return page::serve(address, &args.dir, args.reach).await;
     }
-    let (views, ()) = tokio::join!(survey(&mut found.reaches), warn_of_missing_reaches(&args.dir));
+    let (views, ..) = tokio::join!(
+        survey(&mut found.reaches),
+        warn_of_missing_alerts(&args.dir),
+        warn_of_missing_reaches(&args.dir)
+    );
     // A closed pipe must not hide a failed check.
     let said = match args.json {
         true => say(serde_json::to_string_pretty(&views)?),

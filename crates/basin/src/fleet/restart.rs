@@ -1,17 +1,22 @@
 //! `basin may-restart`: whether stations or witnesses can be spared now.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use basin_node::RESTARTS_PATH;
 use basin_protocol::health::State;
 use basin_protocol::roster::Rosters;
 use basin_reading::{Epoch, Roster};
+use basin_relay::client::Client;
+use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use super::charters::Found;
 use super::view::{ReachView, SAFE_MARGIN, WitnessView};
 use super::{quorum, survey, words};
+use crate::source::REQUEST_TIMEOUT;
 use crate::system::{now_ms, say};
 
 /// `EX_TEMPFAIL` of `sysexits.h`, so that a script can tell "ask again" from a mistake.
@@ -33,10 +38,10 @@ pub struct Args {
     /// The margin that each reach must keep meanwhile [default: 3, or as much as a small reach can]
     #[arg(long, value_name = "STATIONS")]
     keep_margin: Option<u8>,
-    // Gains safety where many sites ask at once. Off, since it waits up to ten minutes, which a
-    // manager that asks for one node after another does not need (journal/fleet-health.md).
-    /// First wait for this node's turn, which no other member of its reach shares. Use it where
-    /// each site asks for itself
+    // Gains an answer that nobody's false claim can hold up. Off, since it waits up to ten minutes.
+    // Turn it on where many sites ask at once (journal/fleet-health.md).
+    /// First wait for this node's turn, which no other member of its reach shares, and give way to
+    /// nobody who asks at the same time
     #[arg(long)]
     in_turn: bool,
 }
@@ -61,7 +66,18 @@ pub async fn run(Args { dir, names, keep_margin, in_turn }: Args) -> Result<()> 
         let turn = next_turn(roster, &names[0], roster.schedule.epoch_at(now_ms));
         sleep(Duration::from_millis(roster.schedule.tick_ms(turn) - now_ms)).await;
     }
-    let objections = objections(&mut reaches, &names, keep_margin).await;
+    let began = Instant::now();
+    let (views, mut objections) = new_views(&mut reaches, &names).await;
+    objections.extend(objections_beside(&views, &names, &[], keep_margin));
+    // It looks before it claims, or those that are refused would go on holding each other up.
+    for claimed in [&[], &names[..]] {
+        if objections.is_empty() {
+            let others = others_since(began, &reaches, &views, claimed).await;
+            let others =
+                Vec::from_iter(others.into_iter().filter(|it| !in_turn && !names.contains(it)));
+            objections = objections_beside(&views, &names, &others, keep_margin);
+        }
+    }
     if objections.is_empty() {
         return say(format_args!("yes: {} may restart now", words::list(&names)));
     }
@@ -77,10 +93,10 @@ pub(super) fn next_turn(roster: &Roster, name: &str, open: Epoch) -> Epoch {
 }
 
 /// A node that was stopped a moment ago still looks well. So this goes by an epoch that begins
-/// after the question.
-async fn objections(reaches: &mut [Rosters], names: &[String], keep: Option<u8>) -> Vec<String> {
+/// after the question. It also returns an objection for each reach that has no such view.
+async fn new_views(reaches: &mut [Rosters], names: &[String]) -> (Vec<ReachView>, Vec<String>) {
     let asked = |it: &Rosters| (it.charter().reach.to_string(), it.schedule().epoch_at(now_ms()));
-    let mut asked_in = std::collections::BTreeMap::from_iter(reaches.iter().map(asked));
+    let mut asked_in = BTreeMap::from_iter(reaches.iter().map(asked));
     // The clock here may be slow.
     for view in survey(reaches).await {
         asked_in.entry(view.reach).and_modify(|it| *it = view.epoch.unwrap_or(0).max(*it));
@@ -96,13 +112,63 @@ async fn objections(reaches: &mut [Rosters], names: &[String], keep: Option<u8>)
             awaits_a_report |= discount_old_reports(view, names, asked_in[&view.reach]);
         }
         if !awaits_a_report || began.elapsed() > 3 * period {
-            let of_reach = |view: &ReachView| {
-                let old = is_old(view).then(|| "its witnesses give no new report".to_owned());
-                Some(format!("{}: {}", view.reach, old.or_else(|| objection(view, names, keep))?))
-            };
-            return views.iter().filter_map(of_reach).collect();
+            let (old, new): (Vec<_>, _) = views.into_iter().partition(is_old);
+            let objection =
+                |it: &ReachView| format!("{}: its witnesses give no new report", it.reach);
+            return (new, old.iter().map(objection).collect());
         }
     }
+}
+
+/// Tells each witness that counts of the `claimed` restarts, and returns whose it has been told of since
+/// the question `began`. So of two who ask at once, at least one hears of the other. A witness that does
+/// not answer may have just stopped, and is among those returned.
+async fn others_since(
+    began: Instant,
+    reaches: &[Rosters],
+    views: &[ReachView],
+    claimed: &[String],
+) -> BTreeSet<String> {
+    let sound = views.iter().flat_map(|it| &it.witnesses).filter(|it| it.is_sound);
+    let sound = BTreeSet::from_iter(sound.map(|it| &it.name));
+    let seated = reaches.iter().flat_map(|it| &it.in_force(now_ms()).witnesses);
+    let asked = seated.filter(|it| sound.contains(&it.name)).map(|it| (&it.name, &it.http));
+    let (client, path) =
+        (Client::new(REQUEST_TIMEOUT), format!("{RESTARTS_PATH}?names={}", claimed.join(",")));
+    let asked_ms = began.elapsed().as_millis();
+    let ask = async |(name, server): (&String, &String)| {
+        let ages_ms = match client.post(server, &path, Default::default()).await {
+            // A witness that has yet to be upgraded keeps no claims.
+            Ok(answer) if answer.status == 404 => Some(BTreeMap::new()),
+            answer => answer.and_then(|it| it.success()?.json()).ok(),
+        };
+        let ages_ms = ages_ms.unwrap_or_else(|| [(name.clone(), 0_u128)].into());
+        ages_ms.into_iter().filter(|(_, age_ms)| *age_ms < asked_ms).map(|(name, _)| name)
+    };
+    join_all(BTreeSet::from_iter(asked).into_iter().map(|it| ask(it)))
+        .await
+        .into_iter()
+        .flatten()
+        .collect()
+}
+
+fn objections_beside(
+    views: &[ReachView],
+    names: &[String],
+    others: &[String],
+    keep: Option<u8>,
+) -> Vec<String> {
+    let of_reach = |view: &ReachView| {
+        let others = Vec::from_iter(others.iter().filter(|it| view.seats(it)).cloned());
+        let why = objection(view, &[names, &others].concat(), keep)?;
+        Some(match others.is_empty() {
+            true => format!("{}: {why}", view.reach),
+            false => {
+                format!("{}: beside the restart of {}, {why}", view.reach, words::list(&others))
+            }
+        })
+    };
+    views.iter().filter_map(of_reach).collect()
 }
 
 /// A witness that is to stay counts only by a report of its own from after the question, since one
@@ -135,9 +201,7 @@ pub(super) fn objection(view: &ReachView, names: &[String], keep: Option<u8>) ->
     let margin_of = |stations: usize| stations as i64 - view.stations_needed as i64;
     let most = margin_of(view.stations.len() - 1);
     let (margin, keep) = (margin_of(stations), keep.map_or(most.clamp(0, SAFE_MARGIN), i64::from));
-    let seated =
-        view.stations.iter().map(|it| &it.name).chain(view.witnesses.iter().map(|it| &it.name));
-    let takes_a_newcomer = names.iter().any(|name| !seated.clone().any(|it| it == name));
+    let takes_a_newcomer = names.iter().any(|name| !view.seats(name));
     let spread = view.spread.as_ref().filter(|it| takes_a_station && it.nears_tolerance());
     if !takes_a_station && !takes_a_witness && !takes_a_newcomer {
         None

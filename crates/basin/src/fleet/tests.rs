@@ -272,10 +272,3 @@ fn no_station_is_restarted_while_the_gauges_are_far_apart() {
     steep.spread.as_mut().unwrap().mm = 700;
     assert!(may_restart(&agreed(report(1)), "s50") && !may_restart(&agreed(steep), "s50"));
 }
-
-#[test]
-#[should_panic(expected = "both may restart")]
-fn known_issue_two_witnesses_that_ask_at_once_both_get_a_yes() {
-    let view = agreed(report(0));
-    assert!(!(may_restart(&view, "s11") && may_restart(&view, "s12")), "both may restart");
-}

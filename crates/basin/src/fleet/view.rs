@@ -309,6 +309,11 @@ impl ReachView {
         view
     }
 
+    pub fn seats(&self, name: &str) -> bool {
+        self.stations.iter().any(|it| it.name == name)
+            || self.witnesses.iter().any(|it| it.name == name)
+    }
+
     pub fn count(&self, state: State) -> usize {
         self.stations.iter().filter(|it| it.state == state).count()
     }

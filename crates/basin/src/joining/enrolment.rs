@@ -13,7 +13,7 @@ use basin_node::files::{self, PRIVATE_MODE};
 use basin_node::keys::{load_pin, save_pin};
 use basin_node::{Application, CharterFile};
 use basin_protocol::roster::Rosters;
-use basin_protocol::statement::{Digest, decode, encode};
+use basin_protocol::statement::{decode, encode};
 use basin_reading::{GroupKey, Member, NodeKey, Roster};
 use basin_relay::wire::{Encoded, key_from_pem, key_to_pem};
 use serde::{Deserialize, Serialize};
@@ -67,8 +67,14 @@ impl Enrolment {
     }
 
     pub fn application(&self, member: Member) -> Application {
-        let tag = hex::encode(&Digest::of("application", &(&self.token, &member)).0[..16]);
-        Application { tag, entry: member.into() }
+        Application::new(&self.token, member)
+    }
+
+    /// By that a witness keeps this enrolment's sites on its list, whatever strangers send.
+    pub fn leave_token_beside(&self, identity: &Path) -> Result<()> {
+        let path = Application::token_path(identity);
+        files::replace(&path, self.token.as_bytes(), PRIVATE_MODE)
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 
     fn has(&self, register: &Register) -> bool {

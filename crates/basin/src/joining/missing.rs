@@ -1,4 +1,4 @@
-//! Reaches that a relay lacks, or a desk, as after a restore from an old backup.
+//! Reaches or alerts that a relay lacks, and reaches that a desk lacks, as after a restore from an old backup.
 //!
 //! An order for "every reach" would pass over one that the desk lacks, and `basin fleet` would not watch it.
 
@@ -11,8 +11,10 @@ use basin_reading::ReachId;
 use basin_relay::client::Client;
 use basin_relay::wire::ReachJson;
 use futures_util::future::join_all;
+use serde_json::Value;
 
 use super::enrolment::Enrolment;
+use crate::show;
 use crate::source::REQUEST_TIMEOUT;
 use crate::system::note;
 
@@ -56,6 +58,21 @@ pub async fn warn_of_missing_reaches(desk: &Path) {
             }
         }
     }
+}
+
+/// At a desk, warns of each relay that says that it raises no flood alerts. No witness knows of that.
+pub async fn warn_of_missing_alerts(desk: &Path) {
+    let Ok(Enrolment { relays, .. }) = read_toml(&Enrolment::path_in(desk)) else { return };
+    let client = Client::new(REQUEST_TIMEOUT);
+    let warn = async |relay: &String| {
+        let health: Value = client.get(relay, "/healthz").await.ok()?.json().ok()?;
+        let said = health["warnings"].as_array().into_iter().flatten().chain([&health["error"]]);
+        for words in said.filter_map(Value::as_str).filter(|it| it.contains("flood alert")) {
+            note(format_args!("warning: the relay at {relay} says \"{}\"", show::hearsay(words)));
+        }
+        Some(())
+    };
+    join_all(relays.iter().map(warn)).await;
 }
 
 /// The reaches of each server that answers.

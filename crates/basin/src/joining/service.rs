@@ -17,8 +17,8 @@ use crate::system::{note, run_program};
 
 /// A process that cannot have its port or its files has ended by then.
 const FIRST_MOMENTS: Duration = Duration::from_secs(1);
-/// A process waits so long for another to let go of its data.
-const LOCK_WAIT: Duration = Duration::from_secs(2);
+/// A process waits 2 s for another to let go of its data, and has given up within so many such moments.
+const MOMENTS_FOR_THE_LOCK: usize = 15;
 
 pub struct Service<'a> {
     role: Role,
@@ -107,7 +107,11 @@ impl<'a> Service<'a> {
         let mut child =
             command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output).spawn()?;
         fs::write(pid_file, format!("{}\n", child.id()))?;
-        thread::sleep(FIRST_MOMENTS + if is_in_use { LOCK_WAIT } else { Duration::ZERO });
+        for _ in 0..if is_in_use { MOMENTS_FOR_THE_LOCK } else { 1 } {
+            if child.try_wait()?.is_none() {
+                thread::sleep(FIRST_MOMENTS);
+            }
+        }
         ensure!(
             child.try_wait()?.is_none(),
             "{} has stopped at once: {}",

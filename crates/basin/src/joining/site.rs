@@ -101,6 +101,9 @@ impl Args {
         let (reaches, mut applying) = (self.choose(enrolment)?, None);
         if let Kind::Node { identity, peer, http } = &site.kind {
             let key = self.provide_identity(identity, &reaches)?;
+            if self.role == Role::Witness {
+                enrolment.leave_token_beside(identity)?;
+            }
             let member =
                 Member { name: self.name.clone(), key, peer: peer.into(), http: http.into() };
             let is_listed = reaches.iter().any(|(_, it)| it.rosters().last_listing(&key).is_some());

@@ -28,7 +28,8 @@ const FORGED: &str = "FORGED, or signed by another key";
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The reach's key, as /v1/reaches/{reach}/key.pem gives it
+    /// The reach's key, from the authority or another source that you trust. A key from the server
+    /// that gave the file proves nothing, since that server could have made both
     #[arg(long, value_name = "PEM")]
     key: PathBuf,
     /// Any JSON or CSV that Basin writes: outcomes, an export, a history, reports, or a dam's MQTT

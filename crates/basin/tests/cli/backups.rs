@@ -53,9 +53,13 @@ fn a_wrong_key_is_not_backed_up_before_the_first_charter_either() {
     rig.ok("keygen other.key");
     rig.write("empty/passphrase", "sesame");
     let passes = |arguments| {
-        let mut backup = rig.basin(&format!("backup authority {arguments}"));
+        let mut backup = rig.basin(&format!("backup {arguments}"));
         backup.env("BASIN_PASSPHRASE_FILE", "empty/passphrase").output().unwrap().status.success()
     };
-    assert!(!passes("other.key --dir desk -o a") && !passes("other.key --dir empty -o b"));
-    assert!(passes("authority.key --dir desk -o c") && passes("other.key --key-only -o d"));
+    assert!(
+        !passes("authority other.key --dir desk -o a")
+            && !passes("authority other.key --dir empty -o b")
+    );
+    assert!(passes("authority authority.key --dir desk -o c") && passes("check c --keys desk"));
+    assert!(passes("authority other.key --key-only -o d") && !passes("check d --keys desk"));
 }

@@ -43,6 +43,10 @@ fn the_desk_sees_who_is_out_and_why_and_who_may_restart() {
     for command in ["fleet b --check", "may-restart desk r01-s01 w1"] {
         eventually(command, || (status_of(&rig, command) == Some(0)).then_some(()));
     }
+    let askers =
+        ["w1", "w2", "w3"].map(|it| rig.basin(&format!("may-restart desk {it}")).spawn().unwrap());
+    let answers = askers.map(|mut it| it.wait().unwrap().code());
+    assert!(answers.contains(&Some(75)), "all who ask at once may restart");
     rig.refuses("may-restart desk r01-s99", &["named r01-s99"]);
 
     // The desk's charter knows nothing of the newcomer.
@@ -104,5 +108,22 @@ fn a_desk_names_a_relay_that_lacks_a_reach_of_its_witnesses() {
         rig.get("relay2", "/v1/reaches/r03/key.pem")?;
         let said = String::from_utf8(rig.basin("fleet desk").output().unwrap().stderr).unwrap();
         (said.contains(&expected) && said.matches("does not serve").count() == 1).then_some(())
+    });
+}
+
+#[test]
+fn a_desk_names_a_relay_that_can_raise_no_alert() {
+    let rig = Rig::init("--reaches 1 --stations 3 --witnesses 1 --relays 1 --period-ms 2000");
+    let settings = rig.read("b/residents.toml");
+    rig.write(
+        "b/residents.toml",
+        &settings.replace("\nreach = \"r01\"\n", "\nreach = \"r01\"\ndatum = \"mistyped\"\n"),
+    );
+    rig.shell("cp -r b/charters desk");
+    rig.ok("up b --detach");
+    rig.ok(&format!("enrol desk --relays {}", rig.process("relay1").http));
+    eventually("the warning", || {
+        let said = String::from_utf8(rig.basin("fleet desk").output().unwrap().stderr).unwrap();
+        (said.contains("the relay at") && said.contains("flood alert")).then_some(())
     });
 }

@@ -193,7 +193,9 @@ fn add_a_reach_beside_a_bad_charter(sites @ Sites { rig, .. }: &Sites) {
     // This copy of the desk is from before r02.
     rig.write("setting.csv", "action,reach,name,value\nset,,tolerance_mm,600\n");
     let warnings = |it| String::from_utf8(rig.basin(it).output().unwrap().stderr).unwrap();
-    for command in ["enrol misled", "fleet misled", "plan misled setting.csv -o partial"] {
+    for command in
+        ["enrol misled", "fleet misled", "status misled", "plan misled setting.csv -o partial"]
+    {
         assert!(warnings(command).contains("witnesses serve r02"), "{command}");
     }
     assert!(!warnings("fleet desk").contains("witnesses serve"));

@@ -207,3 +207,29 @@ fn a_founding_witness_that_is_given_its_reach_late_gets_a_mark_unless_it_was_rei
     succeeded(rig.shell("rm -f site/*r02*"));
     assert!(!join("site"), "it may have voted since");
 }
+
+#[test]
+fn join_does_not_call_a_copy_running_that_is_about_to_give_up_on_the_lock() {
+    let (rig, port) = (desk(), basin_cluster::free_ports(1).unwrap());
+    let join =
+        format!("join desk/basin.enrolment witness w1 --address 127.0.0.1:{port} --dir site");
+    rig.ok(&format!("{join} --no-start"));
+    std::fs::create_dir_all(rig.path("site/data")).unwrap();
+    let first = std::fs::File::open(rig.path("site/data")).unwrap();
+    first.lock().unwrap();
+    rig.refuses(&join, &["has stopped at once"]);
+}
+
+#[test]
+fn a_newcomer_does_not_start_on_a_members_identity() {
+    let rig = chartered();
+    rig.ok("enrol desk");
+    rig.ok("join desk/basin.enrolment witness w2 --address 127.0.0.1:2 --dir site --no-start");
+    let start = format!(
+        "cp w1.key site/identity.key; timeout 30 {} witness site/config.toml",
+        env!("CARGO_BIN_EXE_basin")
+    );
+    assert!(
+        String::from_utf8(rig.shell(&start).stderr).unwrap().contains("identity of w1, not of w2")
+    );
+}

@@ -338,7 +338,10 @@ fn r4_a_witness_that_no_reach_needs_destroys_its_identity_and_goes_on_serving() 
     let (rig, _) =
         signing("--reaches 2 --stations 4 --witnesses 1 --relays 1 --period-ms 1000 --delta-ms 70");
     let (identity, first) = (rig.path("b/nodes/w1/identity.key"), rig.reading_after("w1", 0));
-    let secret = rig.shell("sed -n 2p b/nodes/w1/identity.key | base64 -d | tail -c 32").stdout;
+    let seed = "sed -n 2p b/nodes/w1/identity.key | base64 -d | tail -c 32";
+    let expanded = hex::decode(&rig.shell(&format!("{seed} | sha512sum")).stdout[..128]).unwrap();
+    // The first half of the expansion is the signing scalar, but for its ends.
+    let secrets = [&rig.shell(seed).stdout[..], &expanded[1..31], &expanded[32..]].map(Vec::from);
     rig.ok("swap b --out w1 --in w2");
     let has_page = |reach| rig.get_json("w2", &format!("/v1/reaches/{reach}/pages/latest"));
     eventually("a page", || has_page("r01"));
@@ -355,14 +358,20 @@ fn r4_a_witness_that_no_reach_needs_destroys_its_identity_and_goes_on_serving() 
         eventually("the other reach's key", || rig.get("w1", "/v1/reaches/r02/key.pem"));
     };
     returns_old_and_new_readings();
-    assert!(!stack_of(rig.pid("w1")).windows(secret.len()).any(|it| it == secret));
+    let memory = memory_of(rig.pid("w1"));
+    assert_eq!(
+        secrets.map(|secret| memory
+            .windows(secret.len())
+            .any(|it| it[0] == secret[0] && it == secret)),
+        [false; 3]
+    );
     rig.kill("w1");
     let _leaver = Stopped::spawn(rig.basin("witness b/nodes/w1/config.toml"));
     returns_old_and_new_readings();
 }
 
-/// The first thread's. Only root may read it on most machines.
-fn stack_of(pid: i32) -> Vec<u8> {
+/// Its writable pages that are not blank. Only root may read them on most machines.
+fn memory_of(pid: i32) -> Vec<u8> {
     use std::os::unix::fs::FileExt;
     let Ok(memory) = fs::File::open(format!("/proc/{pid}/mem")) else {
         writeln!(std::io::stderr(), "SKIPPED a check: another process's memory cannot be read")
@@ -370,12 +379,16 @@ fn stack_of(pid: i32) -> Vec<u8> {
         return Vec::new();
     };
     let maps = fs::read_to_string(format!("/proc/{pid}/maps")).unwrap();
-    let line = maps.lines().find(|it| it.ends_with("[stack]")).unwrap();
-    let mut bounds = line.split(['-', ' ']).map(|it| u64::from_str_radix(it, 16).unwrap());
-    let (start, end) = (bounds.next().unwrap(), bounds.next().unwrap());
-    let mut stack = vec![0; (end - start) as usize];
-    memory.read_exact_at(&mut stack, start).unwrap();
-    stack
+    let (mut pages, mut page) = (Vec::new(), [0; 4096]);
+    for line in maps.lines().filter(|it| it.contains(" rw-p ")) {
+        let mut bounds = line.split(['-', ' ']).map(|it| u64::from_str_radix(it, 16).unwrap());
+        for start in (bounds.next().unwrap()..bounds.next().unwrap()).step_by(page.len()) {
+            if memory.read_exact_at(&mut page, start).is_ok() && page != [0; 4096] {
+                pages.extend(page);
+            }
+        }
+    }
+    pages
 }
 
 /// It has nowhere to save the next roster.

@@ -108,6 +108,13 @@ impl Ledger for Overlay<'_> {
         self.newest_that(false, epochs, Archive::newest_gap)
     }
 
+    fn newest_owed(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
+        let up_to = |last| self.newest_that(false, *epochs.start()..=last, Archive::newest_owed);
+        let before = |gap: &Epoch| (epochs.start() < gap).then(|| up_to(gap - 1))?;
+        std::iter::successors(up_to(*epochs.end()), before)
+            .find(|gap| self.new_page(*gap).is_none_or(|it| !it.page.undecided.contains(gap)))
+    }
+
     fn first_kept(&self) -> Epoch {
         self.archive.first_kept()
     }

@@ -22,6 +22,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use basin_protocol::log::PART_PREFIX;
 use basin_protocol::machine::Label;
+use basin_protocol::recovery::mark::blank;
 use zeroize::Zeroizing;
 
 use crate::files;
@@ -31,6 +32,7 @@ pub(crate) use mark::MarkFile;
 use parts::Parts;
 use secrets::Secrets;
 use spares::Spares;
+use spares::brings_back_shares;
 pub(crate) use spares::spare_head;
 
 pub type Saved = BTreeMap<Label, Zeroizing<Vec<u8>>>;
@@ -82,8 +84,11 @@ impl Store {
         held
     }
 
-    /// From now on it keeps a witness's [`Spares`] beside this pin. What they hold is saved again, unless
-    /// the mark is lost too: a disk that is empty must then look so.
+    /// From now on it keeps a witness's [`Spares`] beside this pin. What they hold is saved again.
+    ///
+    /// If the mark is lost too, the disk must go on looking empty, and the locks prove nothing. The parts
+    /// may be the last, so they stay, and the machine is given them. With them it gets a blank mark that
+    /// has no copy, or it would take the disk for one of a format that kept no marks.
     pub fn pin_spares(
         &mut self,
         pin_path: &Path,
@@ -96,6 +101,12 @@ impl Store {
                 Entry::Vacant(entry) if has_its_mark => {
                     self.put(entry.key(), &value)?;
                     entry.insert(value);
+                }
+                Entry::Vacant(entry)
+                    if pin_path.exists() && brings_back_shares(entry.key(), &value) =>
+                {
+                    entry.insert(value);
+                    saved.entry(Label(Label::MARK.into())).or_insert_with(|| blank().into());
                 }
                 Entry::Vacant(entry) => spares.erase(entry.key()),
                 Entry::Occupied(_) => {}

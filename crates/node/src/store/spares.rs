@@ -71,7 +71,7 @@ pub fn spare_head(pin_path: &Path) -> Option<Vec<u8>> {
     heads.max_by_key(|it| it.value.entry.slot).map(|it| encode(&it))
 }
 
-fn brings_back_shares(Label(label): &Label, value: &[u8]) -> bool {
+pub fn brings_back_shares(Label(label): &Label, value: &[u8]) -> bool {
     label.starts_with(PART_PREFIX)
         || label.starts_with(POST_PREFIX)
             && matches!(decode(value), Ok(Post::Head(_) | Post::Entry(_) | Post::Dealing(_)))

@@ -259,6 +259,21 @@ fn k5_an_emptied_store_gets_back_its_parts_and_an_erasure_wipes_both_copies() {
 }
 
 #[test]
+fn k5_a_witness_that_has_lost_its_mark_too_keeps_its_parts_and_gets_no_mark() {
+    let dir = tempfile::tempdir().unwrap();
+    change_parts(&mut open_witness(dir.path(), "first", true).0, 10..11, 0..0);
+    let (keys, (name, value)) = (dir.path().join("keys"), part(10));
+    fs::write(keys.join("identity.r01.pem"), "").unwrap();
+    let expected = Saved::from([(name, value.into()), (label(Label::MARK), blank().into())]);
+    for _start in 0..2 {
+        assert_eq!(open_witness(dir.path(), "emptied", false).1, expected);
+        assert!(Store::open(&dir.path().join("emptied")).unwrap().1.is_empty());
+    }
+    change_parts(&mut open_witness(dir.path(), "emptied", false).0, 0..0, 10..11);
+    assert!(!holds_bytes_of(&keys, 10));
+}
+
+#[test]
 fn an_emptied_store_gets_back_its_live_locks_and_the_last_of_each_line() {
     let dir = tempfile::tempdir().unwrap();
     let open = |data: &str, has_its_mark| {

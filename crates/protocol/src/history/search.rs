@@ -45,10 +45,8 @@ impl Horizon {
     pub fn whole_before(self, newest: Option<&Page>, ledger: &dyn Ledger) -> Epoch {
         let end = self.first_unpaged.saturating_sub(Page::EPOCHS);
         let signed = Self { first_unpaged: newest.map_or(end, |it| it.first_epoch), ..self };
-        let lack_before =
-            |end: Epoch| signed.newest_lack(Span { first: 0, last: end.checked_sub(1)? }, ledger);
-        let mut lacks = std::iter::successors(lack_before(end), |it| lack_before(it.first));
-        if lacks.all(|span| lacks_only_undecided(span, ledger)) { end } else { 0 }
+        let lack = |last| signed.newest_lack(Span { first: 0, last }, Gaps::Owed, ledger);
+        if end.checked_sub(1).and_then(lack).is_none() { end } else { 0 }
     }
 
     fn first_of_page(self, epoch: Epoch) -> Epoch {
@@ -62,10 +60,14 @@ impl Horizon {
     }
 
     /// The newest epochs of this span that lack an outcome or their page, within one page.
-    fn newest_lack(self, within: Span, ledger: &dyn Ledger) -> Option<Span> {
+    fn newest_lack(self, within: Span, gaps: Gaps, ledger: &dyn Ledger) -> Option<Span> {
         let first = within.first.max(self.first_epoch);
         let paged_last = within.last.min(self.first_unpaged.saturating_sub(1));
-        let gap = (first <= within.last).then(|| ledger.newest_gap(first..=within.last)).flatten();
+        let gap = match gaps {
+            _ if first > within.last => None,
+            Gaps::All => ledger.newest_gap(first..=within.last),
+            Gaps::Owed => ledger.newest_owed(first..=within.last),
+        };
         let unpaged =
             (first <= paged_last).then(|| ledger.newest_unpaged(first..=paged_last)).flatten();
         let last = gap.max(unpaged)?;
@@ -75,12 +77,12 @@ impl Horizon {
     }
 }
 
-/// K8: most likely nobody will ever know these. Once they are old, only a client has them asked for.
-fn lacks_only_undecided(span: Span, ledger: &dyn Ledger) -> bool {
-    ledger.page(span.last).is_some_and(|it| {
-        span.slots()
-            .all(|epoch| it.page.undecided.contains(&epoch) || ledger.outcome(epoch).is_some())
-    })
+#[derive(Clone, Copy)]
+enum Gaps {
+    All,
+    /// K8: not those that a page lists as undecided, which most likely nobody will ever know. Once they
+    /// are old, only a client has them asked for.
+    Owed,
 }
 
 #[derive(Clone, Copy)]
@@ -113,7 +115,6 @@ impl Search {
         Waits { retry_ms, pace_ms, rest_ms }: Waits,
         peers: &[NodeKey],
         newest_lack: impl Fn(Epoch) -> Option<Span>,
-        is_worth_asking: impl Fn(Span) -> bool,
     ) -> Option<(Vec<NodeKey>, Span)> {
         // A liar that gives one outcome at a time does not hold the asking up.
         if let Some(peer) = self.answered_by.take()
@@ -135,7 +136,7 @@ impl Search {
                 self.sources.restart();
             }
             let to = self.sources.next(peers);
-            if !to.is_empty() && is_worth_asking(span) {
+            if !to.is_empty() {
                 self.due_ms = Some(now_ms + retry_ms);
                 return Some((to, span));
             }
@@ -218,19 +219,22 @@ impl Searches {
         let closed = roster.schedule.epoch_at(now_ms.saturating_sub(retry_ms)).saturating_sub(1);
         // K7: blank pages are signed in turn. To chase them would keep it from all that is older.
         let horizon = Horizon { first_unpaged: blank.unwrap_or(settled.first_unpaged), ..settled };
-        let within = |first: Epoch, last: Epoch| {
+        let within = |first: Epoch, last: Epoch, gaps: Gaps| {
             let last = last.min(closed);
             move |below: Epoch| {
                 let horizon = if below < last { horizon.asked_from(below + 1) } else { horizon };
-                horizon.newest_lack(Span { first, last: last.min(below) }, ledger)
+                horizon.newest_lack(Span { first, last: last.min(below) }, gaps, ledger)
             }
         };
         let recent_first = closed.saturating_sub(2 * Page::EPOCHS);
         // What nobody knows yet comes unasked once it is settled, and the witnesses may be swamped.
         let (mut asks, at_once) = (Vec::new(), Waits { retry_ms, pace_ms: 0, rest_ms: period_ms });
-        asks.extend(
-            self.recent.ask(now_ms, at_once, peers, within(recent_first, closed), |_| true),
-        );
+        asks.extend(self.recent.ask(
+            now_ms,
+            at_once,
+            peers,
+            within(recent_first, closed, Gaps::All),
+        ));
         let mut busy_pages = BTreeSet::new();
         self.wanted.retain_mut(|(epoch, search)| {
             let first = horizon.first_of_page(*epoch);
@@ -239,7 +243,7 @@ impl Searches {
             }
             let was_asked = search.asked.is_some();
             let was_waiting = search.due_ms.is_some_and(|due_ms| now_ms < due_ms);
-            let ask = search.ask(now_ms, at_once, peers, within(first, *epoch), |_| true);
+            let ask = search.ask(now_ms, at_once, peers, within(first, *epoch, Gaps::All));
             // One pass is all that a request gets.
             let is_under_way = ask.is_some() || (was_waiting && search.asked.is_some());
             if is_under_way {
@@ -258,20 +262,19 @@ impl Searches {
         if !copied_from.is_empty() {
             let running = roster.schedule.epoch_at(now_ms);
             let now = (now_ms, ledger.newest(running..=running).is_some());
-            let whole_pages = within(old_first, needed.saturating_sub(1));
+            let whole_pages = within(old_first, needed.saturating_sub(1), Gaps::Owed);
             asks.extend(self.copying.ask(now, roster, copied_from, whole_pages));
         }
         // The copying uses up the witnesses' rations, so this search would go on to ask the stations.
         let old_first = if self.copying.is_under_way(now_ms) { needed } else { old_first };
-        let old = within(old_first, recent_first.saturating_sub(1));
+        let old = within(old_first, recent_first.saturating_sub(1), Gaps::Owed);
         let blank_at =
             |epoch| ledger.page(epoch).filter(|it| it.page.missed.len() as u64 == Page::EPOCHS);
         let got = self.old.answered_by.and(self.old.asked).and_then(|it| blank_at(it.last));
         let bytes = got.map_or(PAGE_BYTES, |it| BLANKS_AT_ONCE * encode(&it).len() as u64);
         let pace_ms = (bytes * 1000).checked_div(self.backfill_bytes_per_s).unwrap_or(0);
         let waits = Waits { retry_ms, pace_ms, rest_ms: 2 * period_ms };
-        let is_worth_asking = |span| !lacks_only_undecided(span, ledger);
-        if let Some((to, span)) = self.old.ask(now_ms, waits, peers, old, is_worth_asking) {
+        if let Some((to, span)) = self.old.ask(now_ms, waits, peers, old) {
             let more = if is_copying && blank_at(span.last + 1).is_some() {
                 BLANKS_AT_ONCE - 1
             } else {
@@ -287,12 +290,12 @@ impl Searches {
             let last = blank?.saturating_add(Page::EPOCHS - 1);
             (last <= below).then_some(Span::one(last))
         };
-        asks.extend(self.blank.ask(now_ms, at_once, peers, next, |_| true));
+        asks.extend(self.blank.ask(now_ms, at_once, peers, next));
         // After a recovery nobody knows the outage's epochs, and the old search asks everybody for each.
         let end = horizon.first_unpaged.saturating_add(Page::EPOCHS);
         let is_behind = horizon.first_unpaged < horizon.resumed_from && end <= recent_first;
-        let lack = |below| is_behind.then(|| within(needed, end - 1)(below)).flatten();
-        asks.extend(self.next_page.ask(now_ms, at_once, peers, lack, is_worth_asking));
+        let lack = |below| is_behind.then(|| within(needed, end - 1, Gaps::Owed)(below)).flatten();
+        asks.extend(self.next_page.ask(now_ms, at_once, peers, lack));
         asks
     }
 }

@@ -406,3 +406,65 @@ async fn a_leaver_copies_nothing_from_before_its_limit() {
     tokio::time::sleep(Duration::from_millis(300)).await;
     assert_eq!(leaver.archive.newest(0..=now - 500), None);
 }
+
+/// Its copying has used up the ration, so the owner's first two tries bring nothing.
+#[tokio::test]
+async fn a_node_that_is_copying_waits_longer_for_an_epoch_that_a_client_wants() {
+    let group = Group::unhurried();
+    let mut node = Node::keyed(1, &group, group.now() - 1000);
+    node.serve_with(Limits::node(1), |server| server.on_request(|_, _| {}));
+    node.record(&[group.reading(group.now() - 1)]);
+    node.archive.publish_status(Status { caught_up: true, ..Status::default() });
+    let began = std::time::Instant::now();
+    assert_eq!(get(&node, &format!("epochs/{}", group.now() - 500)).await.status, 503);
+    assert!(began.elapsed() >= Duration::from_millis(1500));
+}
+
+#[tokio::test]
+async fn a_witness_that_is_stuck_is_not_shown_as_voting() {
+    let group = Group::unhurried();
+    let node = Node::keyed(1, &group, group.now());
+    for (good_for_s, votes) in [(3600, 1), (0, 0)] {
+        let good_until = Some(std::time::Instant::now() + Duration::from_secs(good_for_s));
+        let samples =
+            vec![[basin_archive::metrics::Sample::new("basin_witness_votes", true)].into()];
+        node.archive.publish_status(Status { good_until, samples, ..Status::default() });
+        let metrics = String::from_utf8(get(&node, "/metrics").await.body.to_vec()).unwrap();
+        assert!(metrics.contains(&format!("basin_witness_votes{{reach=\"r07\"}} {votes}")));
+    }
+}
+
+#[tokio::test]
+async fn a_leaver_copies_old_history_no_faster_than_it_is_told() {
+    let mut rig = Rig::new(Group::unhurried(), 4500);
+    rig.start(0..1);
+    let (now, leaver) = (rig.group.now(), Node::new(1, rig.group.schedule));
+    rig.witnesses[0].hold(&rig.group.history(rig.first_epoch..now, &[]));
+    leaver.archive.pace_copying(200_000.try_into().unwrap());
+    let (archive, rosters, began) =
+        (leaver.archive.clone(), rig.rosters.clone(), std::time::Instant::now());
+    basin_relay::leaver::keep_whole(archive, rosters, None, Vec::new(), &rig.config.pin_dir, drop)
+        .unwrap();
+    eventually("all of it", async || {
+        leaver.archive.newest_gap(rig.first_epoch..=now - 1).is_none()
+    })
+    .await;
+    assert!(began.elapsed() > Duration::from_millis(2000));
+}
+
+#[tokio::test]
+#[should_panic(expected = "healthy without its history")]
+async fn known_issue_an_emptied_witness_that_copies_nothing_is_not_healthy() {
+    let group = Group::unhurried();
+    let node = Node::keyed(11, &group, group.now() - 1000);
+    node.record(&[group.reading(group.now() - 1)]);
+    node.archive.publish_status(Status {
+        caught_up: true,
+        copies_no_history: true,
+        ..Status::default()
+    });
+    assert!(
+        !(node.archive.lacks_old_history() && node.archive.is_healthy()),
+        "healthy without its history"
+    );
+}

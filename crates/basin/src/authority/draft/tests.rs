@@ -194,3 +194,35 @@ fn known_issue_a_step_beside_earlier_orders_lasts_as_long_as_those() {
     let draft = plan(&waiting(&[eviction()]), &[delta(100)]);
     assert!(draft.list.expires_ms <= 1000, "the step outlives its command");
 }
+
+#[test]
+fn a_plan_warns_if_most_levels_jump_under_the_same_datum() {
+    let warns = |stations: u8, shift_mm: i32| {
+        let table = Some(vec![(0, shift_mm), (9, 9 + shift_mm)].try_into().unwrap());
+        let row = |it| Action::Calibrate { station: format!("s{it}"), table: Clone::clone(&table) };
+        let list = plan(&idle(), &Vec::from_iter((1..=stations).map(row))).list;
+        check(&[(register(), list)], &[]).unwrap().iter().any(|it| it.contains("its datum stays"))
+    };
+    assert_eq!([warns(3, 1001), warns(3, 1000), warns(2, 100_000)], [true, false, false]);
+}
+
+#[test]
+fn a_cancellation_that_a_later_list_has_overtaken_fails_while_its_step_waits() {
+    for before in [waiting(&[eviction()]), retiring()] {
+        let Draft { list, succession, .. } = plan(&before, &[Action::Cancel, delta(100)]);
+        let mut later = Standing { last_number: 99, ..before.clone() };
+        later.unfinished.as_mut().unwrap().number = 99;
+        let send = |now| succession.check_before(&register(), now, &list).is_ok();
+        assert!(send(&before) && !send(&later));
+    }
+}
+
+#[test]
+fn a_cancellation_fails_if_orders_that_were_sent_after_its_plan_are_enacted() {
+    let enacted = Courier::unasked(amended(eviction()).into(), Default::default());
+    let passes = |action| {
+        let Draft { list, succession, .. } = plan(&idle(), &[action]);
+        succession.check_after(&enacted, 0, &List { number: 34, ..list }).is_ok()
+    };
+    assert_eq!([Action::Cancel, delta(100)].map(passes), [false, true]);
+}

@@ -153,3 +153,33 @@ fn a_backup_is_sound_only_if_it_is_whole() {
     assert!(lack(check_with(&[], 290..300)).contains("no signed page"));
     assert!(lack(check_with(&[], 0..0)).contains("no signed page"));
 }
+
+#[test]
+fn a_backup_that_ends_before_the_logs_newest_pages_is_not_whole() {
+    use basin_protocol::log::{Deed, Entry, Founding, State};
+
+    use crate::authority::fixture::{amended, settled, sharing};
+    let dir = tempfile::tempdir().unwrap();
+    let mut signed = back_up(dir.path(), &[]).page(3550).unwrap();
+    (signed.page.missed, signed.page.readings) =
+        (signed.page.epochs().collect(), Page::hash_readings([]));
+    let rosters = amended(basin_protocol::roster::Change::DeltaMs(100));
+    let is_whole = |later_pages: u64| {
+        let (id, key) = (sharing(1, 0).id, signer().key().0);
+        let page = Some((id, signed.page.last_epoch + later_pages * Page::EPOCHS));
+        let state =
+            State { founding: Some(Founding { key, first_epoch: 3550 }), page, ..State::default() };
+        let entry = Entry { slot: 8, generation: 1, time_ms: 0, deed: Deed::Failure };
+        let mut tally =
+            Tally::new(Reach { id: ID, schedule: SCHEDULE, charter: Digest([1; 32]), key });
+        tally.count(&Record::Pages(vec![signed.clone()]));
+        tally.count(&Record::ProofOfKey(settled(
+            rosters.newest(),
+            8,
+            log::Record { entry, state },
+            3,
+        )));
+        require_whole(vec![tally]).is_ok()
+    };
+    assert_eq!([0, 1, 2].map(is_whole), [true, true, false]);
+}
