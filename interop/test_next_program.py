@@ -86,5 +86,8 @@ def test_a_founder_without_a_key_follows_witnesses_that_have_changed(tmp_path, m
     program.write_text(NEXT.format(python=sys.executable, version=version, refused="nobody"))
     with small_basin(tmp_path) as basin:
         station = basin.config_file("r01-s01")
-        with running(program, "witness", basin.config_file("w1")), running(BASIN, "station", station):
+        with (
+            running(program, "witness", basin.config_file("w1")),
+            running(BASIN, "station", station),
+        ):
             wait_for("the next program", station.with_name("started").exists)
