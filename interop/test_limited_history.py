@@ -70,7 +70,7 @@ def test_old_epochs_go_only_if_the_witnesses_hold_them_and_come_back_on_request(
         key.write_bytes(basin.key_pem())
         subprocess.run([BASIN, "audit", "--key", key, history], check=True)
 
-        # The export has brought the old files back. The station now starts on a disk that they fill.
+        # The export has brought the old files back. The station now starts on a full disk.
         if not sandbox.is_available():
             lack("a mount namespace")
         basin.kill(STATION)

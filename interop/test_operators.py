@@ -115,7 +115,8 @@ def test_a_founder_follows_its_authority_to_a_new_key(tmp_path: Path) -> None:
         basin.up()
         desk, site, key = desk_of(basin), tmp_path / "site", tmp_path / "new.key"
         sensor = tmp_path / "sensor.toml"
-        sensor.write_text("kind = 'command'\ncommand = ['/bin/true']\nscale_mm = 1\n")
+        trace = basin.directory / "traces/r01-s01.csv"
+        sensor.write_text(f"kind = 'trace'\npath = '{trace}'\ntrace_start_ms = 0\n")
         where = f"--sensor={sensor}", f"--dir={site}", f"--address=127.0.0.1:{free_port()}"
         line = run("join", desk / "basin.enrolment", "station", "r02-s01", "--no-start", *where)
         with running(BASIN, "station", site / "config.toml"):
