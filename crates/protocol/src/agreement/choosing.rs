@@ -39,8 +39,10 @@ pub struct Choosing {
     closed_ms: Option<u64>,
     viewed_ms: Option<u64>,
     has_bid: bool,
-    /// It is time for its first bid, but the reports give no level yet.
+    /// It is time for its first bid, but the reports give no level yet, or one that is in doubt.
     lacks_a_level: bool,
+    /// It is the second of those, so it will bid once the overtime is over.
+    is_in_overtime: bool,
     turns: Turns,
     /// An earlier permit is unsigned, so it may prevote no level yet (C6).
     pub is_barred: bool,
@@ -60,6 +62,7 @@ impl Choosing {
             viewed_ms: None,
             has_bid: false,
             lacks_a_level: false,
+            is_in_overtime: false,
             turns: Turns::new(instance),
             is_barred: false,
             outbox: Vec::new(),
@@ -218,6 +221,9 @@ impl Choosing {
     /// A3: when it waits for no more views. From the last call on, timely witnesses close together, so
     /// the wait counts from its own closing. The slowest epoch has no hop to spare.
     fn bids_at_ms(&self, now: Now) -> Option<u64> {
+        if self.is_in_overtime && self.owes_a_first_bid() {
+            return Some(self.instance().overtime_ends_ms());
+        }
         let viewed_ms =
             self.viewed_ms.filter(|_| self.owes_a_first_bid() && !self.lacks_a_level)?;
         let closed_ms = self.closed_ms.map_or(u64::MAX, |it| now.unix_ms_at(it));
@@ -226,6 +232,7 @@ impl Choosing {
     }
 
     /// A3: witnesses that hold the same views merge them alike, and so as a rule bid the same level.
+    /// The doubt is judged here and not at the closing, since a liar's view can replace the liars' reports.
     fn bid_first(&mut self, at: Context) {
         let (instance, held) = (self.instance(), self.gathering.reports());
         let hindsight = (at.hindsight)(instance);
@@ -235,10 +242,18 @@ impl Choosing {
         };
         let mut merged = Reports::default();
         self.views.values().for_each(|(_, reports)| merged.extend(reports));
-        let level = level_of(&merged).or_else(|| {
+        let wanted = |(level_mm, reports): &(i32, ReportList)| {
+            self.gathering.worth_overtime(*level_mm, reports, at.awaited.stations)
+        };
+        let level = level_of(&merged).filter(|it| wanted(it).is_empty()).or_else(|| {
             merged.extend(&held.first_of(held.authors()));
             level_of(&merged)
         });
+        let has_time = at.now.unix_ms < instance.overtime_ends_ms();
+        let wanted = level.as_ref().filter(|_| has_time).map(wanted).unwrap_or_default();
+        self.gathering.give_overtime(wanted);
+        self.is_in_overtime = !wanted.is_empty();
+        let level = level.filter(|_| !self.is_in_overtime);
         (self.has_bid, self.lacks_a_level) = (level.is_some(), level.is_none());
         if let Some((level_mm, reports)) = level {
             let views = self.views.values().map(|(view, _)| *view).take(self.quorum()).collect();

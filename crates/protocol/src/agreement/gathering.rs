@@ -14,7 +14,7 @@ use basin_reading::{NodeKey, Signature};
 use super::last_call::LastCall;
 use super::statistic::is_in_doubt;
 use super::tick::HeldStations;
-use super::{Begun, Instance, Report, ReportList, Reports};
+use super::{Begun, Instance, Report, ReportList, Reports, authors_of};
 use crate::machine::Now;
 use crate::offence::Offence;
 use crate::seats::{Seat, Seats};
@@ -36,7 +36,7 @@ pub struct Gathering {
     tick_proved_ms: Option<u64>,
     held: HeldStations,
     last_call: LastCall,
-    /// The stations that it would wait for past the last call, and those that it has (A2).
+    /// The stations that it would wait for past the last call, and those that it has (A3).
     owed_overtime: Seats,
     given_overtime: Seats,
 }
@@ -63,6 +63,20 @@ impl Gathering {
     #[must_use]
     pub fn with_overtime_for(self, owed_overtime: Seats) -> Self {
         Self { owed_overtime, ..self }
+    }
+
+    /// A3: the stations whose reports are worth the overtime, because these leave this level in doubt.
+    pub(super) fn worth_overtime(&self, level_mm: i32, list: &ReportList, awaited: Seats) -> Seats {
+        let late = awaited.without(authors_of(list));
+        let levels = list.iter().map(|(_, it)| it.level_mm).collect();
+        match is_in_doubt(level_mm, levels, self.instance.roster.quorum()) {
+            true => late.without(late.without(self.owed_overtime)),
+            false => Seats::default(),
+        }
+    }
+
+    pub(super) fn give_overtime(&mut self, stations: Seats) {
+        self.given_overtime = self.given_overtime.with(stations);
     }
 
     pub(super) fn given_overtime(&self) -> Seats {
@@ -200,25 +214,7 @@ impl Gathering {
     }
 
     /// A2: when it may close on fewer reports than that. `None` until more has come.
-    pub(super) fn closes_at_ms(&mut self, now: Now, awaited: Seats) -> Option<u64> {
-        let usual_ms = self.usually_closes_at_ms(now, awaited)?;
-        let authors = self.reports.authors();
-        let late = awaited.without(authors);
-        let owed = late.without(late.without(self.owed_overtime));
-        if now.unix_ms < usual_ms || owed.is_empty() {
-            return Some(usual_ms);
-        }
-        let levels = self.reports.first_of(authors).iter().map(|(_, it)| it.level_mm).collect();
-        if !is_in_doubt(levels, self.instance.roster.quorum()) {
-            return Some(usual_ms);
-        }
-        if self.given_overtime.is_empty() {
-            self.given_overtime = owed;
-        }
-        Some(usual_ms.max(self.instance.overtime_ends_ms()))
-    }
-
-    fn usually_closes_at_ms(&self, now: Now, awaited: Seats) -> Option<u64> {
+    pub(super) fn closes_at_ms(&self, now: Now, awaited: Seats) -> Option<u64> {
         let (instance, authors) = (&self.instance, self.reports.authors());
         if authors.len() < instance.roster.quorum().honest_alone() {
             return None;
