@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{
-    Choices, Disk, Lie, NodeId, Plan, Promise, River, Role, Scenario, Weather, World,
+    Choices, Lie, Loss, NodeId, Plan, Promise, River, Role, Scenario, Weather, World,
 };
 use basin_protocol::Action;
 use basin_protocol::agreement::Step;
@@ -181,27 +181,32 @@ fn is_share(action: &Action) -> bool {
 
 #[test]
 fn c5_witnesses_that_forget_a_permit_give_no_second_one() {
-    permit_then_restart_on(Disk::clone);
-    permit_then_restart_on(|_| Disk::default());
+    // Their marks alone stop the first two. After a snapshot, only the waits at a start do.
+    [Loss::PutBack, Loss::Emptied, Loss::Snapshot].into_iter().for_each(permit_then_restart_after);
 }
 
-/// One level is signed. The witnesses then come back on what is `left` of the disks that they had
+/// One level is signed. The witnesses then come back without what they have saved since the epoch
 /// before, hear nothing of that level, and are sent a quorum's reports of another.
-fn permit_then_restart_on(left: fn(&Disk) -> Disk) {
+fn permit_then_restart_after(loss: Loss) {
     let mut world = World::signing(Plan::of(3, 4));
+    let clocks = world.tap(|letter, it| {
+        matches!(it, Message::Position(_)).then(|| (letter.from, letter.to, it.encode()))
+    });
     let (witnesses, epoch) = (world.ids(Role::Witness), world.run_epochs(2).end);
-    let old_disks: Vec<_> = witnesses.iter().map(|&id| (id, left(&world.node(id).disk))).collect();
+    let old_disks: Vec<_> = witnesses.iter().map(|&id| (id, world.node(id).disk.clone())).collect();
     world.run_for_ms(2800);
     let level_mm = world.level_mm(epoch).unwrap() + 1;
     world.cut(&[0, 1, 2], &witnesses);
     old_disks.iter().for_each(|(id, _)| world.crash(*id));
-    old_disks.into_iter().for_each(|(id, disk)| world.restart_on(id, disk));
+    old_disks.into_iter().for_each(|(id, disk)| world.restart_after(id, loss, disk));
     let has_voted = Rc::new(Cell::new(false));
     let noted = Rc::clone(&has_voted);
     world.lose(move |_, message| {
         noted.set(noted.get() || matches!(message, Message::ToWitness(ToWitness::Epochs(_))));
         false
     });
+    // A witness votes on nothing until the others' clocks have borne its own out (T2).
+    clocks.take().into_iter().for_each(|(from, to, bytes)| world.inject(from, to, bytes));
     world.run_for_ms(200);
     for station in 0..3 {
         let (_, report) = world.forge_report(station, epoch, level_mm);

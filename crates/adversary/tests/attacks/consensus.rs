@@ -6,8 +6,10 @@ use std::ops::Range;
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Fate, Link, NodeId, Plan, Role, World};
 use basin_protocol::agreement::Step;
-use basin_protocol::consensus::{self, Ballot, FIRST_ROUND, Phase, Span, Vote};
+use basin_protocol::consensus::Message::Prevote;
+use basin_protocol::consensus::{self, Ballot, FIRST_ROUND, Phase, Span, Value, Vote};
 use basin_protocol::statement::{Digest, Statement};
+use basin_protocol::verdict::Verdict;
 use basin_protocol::wire::{Message, ToWitness};
 use basin_reading::Epoch;
 
@@ -183,12 +185,23 @@ fn a5_c4_liars_gain_nothing_from_bids_that_straddle_the_deadline() {
         let at_ms = schedule.deadline_ms(epoch) - if is_early { early_ms } else { 0 };
         Fate::DelayMs(at_ms.saturating_sub(it.sent_ms))
     });
+    let prevotes = world.tap(|letter, message| match message {
+        Message::ToWitness(ToWitness::Epochs(Prevote(it, _))) if it.round == FIRST_ROUND => {
+            (it.value != Verdict::Missed.digest()).then_some((it.span.first, letter.from))
+        }
+        _ => None,
+    });
     let epochs = world.run_epochs(30);
     world.heal_network();
     assert!(world.attacks("double_prevotes") > 0);
     world.run_for_ms(SETTLED_MS);
-    let levels = BTreeSet::from_iter(epochs.clone().map(|epoch| world.readings(epoch).len()));
-    assert_eq!(levels, BTreeSet::from([0, 1]), "some are signed, and some missed");
+    let (prevotes, honest) = (prevotes.take(), world.honest_among(&world.roster().witnesses));
+    let splits = BTreeSet::from_iter(epochs.clone().map(|epoch| {
+        let backers = honest.iter().filter(|id| prevotes.contains(&(epoch, **id)));
+        (backers.count(), world.readings(epoch).len())
+    }));
+    assert!(splits.iter().all(|(_, readings)| *readings <= 1));
+    assert!(splits.contains(&(1, 0)) && splits.contains(&(2, 1)), "no split each way: {splits:?}");
     assert_ends_whole(&mut world, epochs);
 }
 

@@ -44,7 +44,8 @@ fn settled_verdicts(world: &World) -> usize {
 
 /// A witness votes for one level, and restarts with
 /// its clock set back to before the tick, with its disk or without. The liars wait until it has been up
-/// for a period. Then they lead it to another level, or let it prevote `missed`.
+/// for a period. Then they lead it to another level, or let it prevote `missed`. The other holder of the
+/// lock does not answer its greeting, for that lock would stop the attack by itself.
 #[test]
 fn c5_a_clock_that_goes_back_over_a_restart_gives_no_second_verdict() {
     let seconds = [(Some(1100), PERIOD_MS + 500), (None, PERIOD_MS + 1000)];
@@ -54,7 +55,7 @@ fn c5_a_clock_that_goes_back_over_a_restart_gives_no_second_verdict() {
         world.hosts[8].clock_ahead_ms = -1000;
         let network_without = |left_out| {
             move |from, to, message: &Message| match message {
-                Message::ToWitness(ToWitness::Choosing { .. })
+                Message::ToWitness(ToWitness::Choosing { .. }) | Message::Welcome(_)
                     if from == left_out || to == left_out =>
                 {
                     None
@@ -79,6 +80,7 @@ fn c5_a_clock_that_goes_back_over_a_restart_gives_no_second_verdict() {
         }
         world.start(RESTARTED);
         world.network = Box::new(network_without(6));
+        welcome(&mut world, RESTARTED);
         world.run_to(tick_ms(EPOCH) + voted_ms);
         back(&mut world, [RESTARTED, 8], *second);
         assert_eq!(settled_verdicts(&world), 1, "{second:?} is settled as well");
@@ -133,9 +135,8 @@ fn prevoters(world: &mut World, round: u64, to: [usize; 2], plan: Plan) -> Vec<u
 
 /// The liars answer this witness's greeting, so that it has nobody left to wait for.
 fn welcome(world: &mut World, witness: usize) {
-    world.sent.clear();
     world.run_for(1);
-    let nonce = world.sent.iter().find_map(|sent| match sent.message {
+    let nonce = world.sent.iter().rev().find_map(|sent| match sent.message {
         Message::Hello(hello) if sent.from == witness => Some(hello.nonce),
         _ => None,
     });
