@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from .system import BASIN, free_port, program, running, wait_for, wait_for_port
 
-NO_READING, GOOD, MISSED, CONFLICT, TIME_UNVERIFIED = range(5)
+NO_READING, GOOD, MISSED, CONFLICT, TIME_UNVERIFIED, OTHER_DATUM = range(6)
 
 
 class Block(NamedTuple):

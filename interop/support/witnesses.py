@@ -1,6 +1,7 @@
 """Scripted witnesses, who sign a dam's nonce, and the voucher that names them."""
 
 import base64
+import hashlib
 import time
 from dataclasses import dataclass, field
 
@@ -34,13 +35,19 @@ class Witness:
 
 
 def voucher(
-    group_key: Ed25519PrivateKey, period_ms: int, generation: int, witnesses: list[Witness]
+    group_key: Ed25519PrivateKey,
+    period_ms: int,
+    generation: int,
+    witnesses: list[Witness],
+    roster_text: str = "",
 ) -> Json:
     fields: Json = {"reach": "r01", "generation": generation, "from_epoch": generation}
-    fields |= {"period_ms": period_ms, "phase_ms": 0, "charter": "0" * 64, "roster": "1" * 64}
+    roster = hashlib.sha256(roster_text.encode()).hexdigest()
+    fields |= {"period_ms": period_ms, "phase_ms": 0, "charter": "0" * 64, "roster": roster}
     keys = {f"w{number}": witness.key for number, witness in enumerate(witnesses, 1)}
     members = [f"witness {name} {key}" for name, key in keys.items()]
     return fields | {
+        **({"roster_text": roster_text} if roster_text else {}),
         "stations": [],
         "witnesses": [{"name": name, "key": key} for name, key in keys.items()],
         "signature": sign(group_key, ["basin voucher v1", *lines_of(fields), *members]),

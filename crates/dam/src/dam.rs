@@ -23,8 +23,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A doubt about a reading's datum is raised again so often. Each time costs a station that is a source bytes.
 const DOUBT_EVERY_MS: u64 = 500;
 
-const OTHER_DATUM: &str = "the reach is on another datum, so no level is good: convert the \
-                           controller's set points, set `datum`, and restart the dam";
+const OTHER_DATUM: &str = "the reach is not known to be on this dam's datum, so no level is good: \
+                           convert the controller's set points, set `datum`, and restart the dam";
 
 pub struct Reach {
     pub pin: Pin,
@@ -109,11 +109,10 @@ impl Dam {
                 tracing::error!(reach = %entry.reach, %dir, "alarm: there is evidence of a conflict");
                 guard.raise_alarm();
             }
-            let voucher_file = VoucherFile(config.dir.join(format!("{}.voucher.json", pin.reach)));
-            if let Some(saved) = voucher_file.load(&pin) {
-                guard.vouch_on(&saved.voucher, saved.annex.as_ref())?;
-                guard.keep_the_datum();
-            }
+            let name = format!("{}.voucher.json", pin.reach);
+            let voucher_file =
+                VoucherFile([&config.dir, &config.evidence_dir].map(|it| it.join(&name)));
+            voucher_file.restore(&pin, &mut guard)?;
             let doubts = watch::Sender::new(());
             reaches.push(Reach {
                 pin,

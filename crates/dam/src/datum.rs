@@ -23,6 +23,8 @@ pub struct Generations {
 pub struct KeptDatum {
     /// `Some(None)` for a reach that had no datum when the dam took its first level.
     kept: Option<Option<Datum>>,
+    /// An epoch that was on the dam's datum, if it took levels without knowing that datum's name.
+    unnamed_in: Option<Epoch>,
     vouched: Option<VouchedAnnex>,
     /// The first epoch that is known to be on that datum. `None` while the voucher names another.
     from_epoch: Option<Epoch>,
@@ -42,13 +44,24 @@ impl KeptDatum {
         self.vouched.as_ref().map(|it| it.scale)
     }
 
-    pub fn keep(&mut self) {
-        self.kept = self.kept.take().or_else(|| Some(self.vouched.clone()?.datum));
+    /// The dam has taken a level under the last voucher, which has this date.
+    pub fn keep(&mut self, from_epoch: Epoch) {
+        self.recall(self.vouched.clone(), from_epoch);
+    }
+
+    /// It has taken levels under a voucher of this date. Whatever it keeps to already stays.
+    pub fn recall(&mut self, annex: Option<VouchedAnnex>, from_epoch: Epoch) {
+        self.kept = self.kept.take().or(annex.map(|it| it.datum));
+        self.unnamed_in.get_or_insert(from_epoch);
     }
 
     /// Takes the scale of a voucher that replaces the last. Returns whether it is on the datum that is kept.
     pub fn vouch(&mut self, vouched: Option<&VouchedAnnex>) -> bool {
         let datum = vouched.and_then(|it| it.datum.as_ref());
+        if let Some((annex, epoch)) = vouched.zip(self.unnamed_in) {
+            // After a calibration, only a reach that still has no datum is sure to have kept it.
+            self.kept.get_or_insert(datum.filter(|_| annex.scale.from_epoch <= epoch).cloned());
+        }
         let is_kept = self.kept.as_ref().is_none_or(|kept| Datum::are_same(kept.as_ref(), datum));
         let since = self.from_epoch.filter(|_| self.kept.is_some());
         self.vouched = vouched.cloned();

@@ -12,6 +12,7 @@ use basin_archive::wire::VoucherWithRosterJson;
 use basin_reading::{GroupKey, ReachId, SignedVoucher, VouchedAnnex, Voucher};
 
 use crate::disk::Writer;
+use crate::guard::Guard;
 
 /// A reach, and the key that the dam has pinned for it.
 #[derive(Clone, Copy)]
@@ -28,6 +29,13 @@ pub struct Vouched {
     json: VoucherWithRosterJson,
 }
 
+impl Vouched {
+    fn unchecked(json: VoucherWithRosterJson) -> Self {
+        let voucher = SignedVoucher::from(json.voucher.clone()).voucher;
+        Self { annex: json.roster_text.as_ref().and_then(|it| voucher.annex_in(it)), voucher, json }
+    }
+}
+
 impl Pin {
     pub fn check(&self, json: VoucherWithRosterJson) -> Result<Vouched> {
         let signed = SignedVoucher::from(json.voucher.clone());
@@ -35,28 +43,38 @@ impl Pin {
             .verify(&self.key)
             .context("the voucher is forged, or `key_file` is the wrong key")?;
         ensure!(signed.voucher.reach == self.reach, "the voucher is of another reach");
-        let annex = json.roster_text.as_ref().and_then(|it| signed.voucher.annex_in(it));
-        Ok(Vouched { voucher: signed.voucher, annex, json })
+        Ok(Vouched::unchecked(json))
     }
 }
 
-pub struct VoucherFile(pub PathBuf);
+/// It is also the dam's only memory of its datum. So it has a second place, for when the first is read-only.
+pub struct VoucherFile(pub [PathBuf; 2]);
 
 impl VoucherFile {
-    /// The sources give the voucher again, so a damaged file is as good as none.
-    pub fn load(&self, pin: &Pin) -> Option<Vouched> {
-        let bytes = fs::read(&self.0).ok()?;
-        let checked =
-            serde_json::from_slice(&bytes).map_err(Into::into).and_then(|it| pin.check(it));
-        let path = self.0.display();
-        checked
+    /// Gives the guard what the last run saved. A file that is damaged, or of another key, still shows that the
+    /// dam has had a datum.
+    pub fn restore(&self, pin: &Pin, guard: &mut Guard) -> Result<()> {
+        let read =
+            |path| serde_json::from_slice(&fs::read(path).ok()?).ok().map(Vouched::unchecked);
+        let found = self.0.iter().filter(|it| it.exists()).map(|path| (path, read(path)));
+        let date = |it: &Option<Vouched>| it.as_ref().map(|it| it.voucher.from_epoch);
+        let Some((path, saved)) = found.max_by_key(|(_, it)| date(it)) else { return Ok(()) };
+        let annex = saved.as_ref().and_then(|it| it.annex.clone());
+        let checked = saved.context("it is unreadable").and_then(|it| pin.check(it.json));
+        let path = path.display();
+        let checked = checked
             .inspect_err(|error| tracing::warn!(%path, %error, "ignoring the saved voucher"))
-            .ok()
+            .ok();
+        guard.recall_the_datum(annex, date(&checked).unwrap_or(0));
+        checked.map(|it| guard.vouch_on(&it.voucher, it.annex.as_ref())).transpose()?;
+        Ok(())
     }
 
     pub fn save(&self, vouched: &Vouched, writer: &mut Writer) {
-        let (path, json) = (self.0.clone(), serde_json::json!(vouched.json).to_string());
-        let what = format!("the voucher {}", path.display());
-        writer.save(what, move || Ok(replace(&path, json.as_bytes(), PUBLIC_MODE)?));
+        let ([first, second], json) = (self.0.clone(), serde_json::json!(vouched.json).to_string());
+        writer.save(format!("the voucher {}", first.display()), move || {
+            let write = |path| replace(path, json.as_bytes(), PUBLIC_MODE);
+            Ok(write(&first).or_else(|error| write(&second).map_err(|_| error))?)
+        });
     }
 }

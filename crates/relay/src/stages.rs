@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use basin_archive::Archive;
 use basin_protocol::roster::Rosters;
-use basin_reading::{Datum, Epoch, ReachId};
+use basin_reading::{Annex, Datum, Epoch, ReachId, Scale};
 use basin_residents::{Config, Place};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -36,14 +36,16 @@ impl Stages {
         for place in &mut config.reaches {
             let Some(reach) = reaches.get(&place.reach) else { continue };
             let (epoch, rosters) = (latest_epoch(&reach.archive), reach.known_rosters());
+            let roster = rosters.at(epoch);
+            let is_converted = !Datum::are_same(place.datum.as_ref(), roster.annex.datum.as_ref());
             let warning = self.convert_place(place, &rosters, epoch);
             reach.archive.set_process_warnings("stages", Vec::from_iter(warning));
-            let datum = rosters.at(epoch).annex.datum.clone();
+            let fitted = (roster.annex.datum.clone(), is_converted.then_some(roster.annex.scale));
             let (asker, peers) = (Arc::clone(reach), peers.to_vec());
             tasks.spawn(
                 reach.archive.confirm_scales(move || has_all_rosters(asker.clone(), peers.clone())),
             );
-            tasks.spawn(ring_after(reach.archive.clone(), datum, self.outdated.clone()));
+            tasks.spawn(ring_after(reach.archive.clone(), fitted, self.outdated.clone()));
         }
         config
     }
@@ -71,10 +73,15 @@ fn latest_epoch(archive: &Archive) -> Epoch {
     archive.latest().map_or(Epoch::MAX, |it| it.epoch)
 }
 
-/// Rings once the newest reading is on another datum than this.
-async fn ring_after(archive: Archive, datum: Option<Datum>, outdated: Arc<Notify>) {
+/// Rings once the newest reading is on another datum. Stages that were converted also follow the tables.
+async fn ring_after(
+    archive: Archive,
+    (datum, scale): (Option<Datum>, Option<Scale>),
+    outdated: Arc<Notify>,
+) {
     let mut changes = archive.changes();
-    while archive.roster_at(latest_epoch(&archive)).is_none_or(|it| it.annex.datum == datum) {
+    let fits = |it: &Annex| it.datum == datum && scale.is_none_or(|scale| it.scale == scale);
+    while archive.roster_at(latest_epoch(&archive)).is_none_or(|it| fits(&it.annex)) {
         changes.changed().await.ok();
     }
     outdated.notify_one();

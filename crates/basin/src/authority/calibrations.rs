@@ -31,6 +31,23 @@ pub fn joined(wishes: Vec<Wish>, roster: &KnownRoster) -> Vec<Wish> {
     others
 }
 
+/// The unfinished steps of an earlier list. If the new rows change the datum, that ends their tables too.
+pub fn carried_over(mut steps: Vec<Step>, new: &[Change], roster: &Roster) -> Vec<Step> {
+    let datum_of = |change: &Change| change.calibration()?.datum.clone();
+    let theirs = steps.iter().rev().find_map(|it| datum_of(&it.change));
+    let theirs = theirs.as_ref().or(roster.annex.datum.as_ref());
+    if new.iter().rev().find_map(datum_of).is_some_and(|it| !Datum::are_same(Some(&it), theirs)) {
+        steps.retain_mut(|step| match &mut step.change {
+            Change::Recalibrate(it) => {
+                it.tables.clear();
+                **it != Calibration::default()
+            }
+            other => other.calibration().is_none(),
+        });
+    }
+    steps
+}
+
 /// Whether `whole` is this change, or a calibration into which it was joined.
 pub fn is_part_of(part: &Change, whole: &Change) -> bool {
     let (Change::Recalibrate(part), Change::Recalibrate(whole)) = (part, whole) else {

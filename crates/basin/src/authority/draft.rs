@@ -86,7 +86,9 @@ pub fn draft(
     let kept = Vec::from_iter((0..unfinished.len()).filter(|it| !drafter.overrides(*it)));
     if let Some(last) = last.filter(|_| !kept.is_empty() || standing.unfinished_erasure().is_some())
     {
-        drafter.wishes.splice(..0, kept.iter().map(|it| (None, unfinished[*it].clone())));
+        let kept = kept.iter().map(|it| unfinished[*it].clone()).collect();
+        let kept = calibrations::carried_over(kept, &asked, &register.newest());
+        drafter.wishes.splice(..0, kept.into_iter().map(|step| (None, step)));
         drafter.without.extend(standing.unfinished_erasure().into_iter().flatten());
         expires_ms = expires_ms.max(last.expires_ms);
     }
@@ -269,10 +271,10 @@ impl Drafter<'_> {
         self.unfinished.iter().chain(self.wishes.iter().map(|(_, it)| it))
     }
 
-    /// Of a member, or of a newcomer of an earlier request.
+    /// Of a member, or of a newcomer of an earlier row or an unfinished order.
     fn key_to_come(&self, name: &str) -> Result<NodeKey> {
-        let mut newcomers = self.wishes.iter().filter_map(|(_, it)| it.change.newcomer());
-        let newcomer = newcomers.find(|(it, _)| it.name == name);
+        let newcomers = self.steps_before().filter_map(|it| it.change.newcomer());
+        let newcomer = newcomers.filter(|(it, _)| it.name == name).last();
         newcomer.map_or_else(|| self.register.key_of(name), |(it, _)| Ok(it.key))
     }
 

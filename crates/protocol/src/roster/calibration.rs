@@ -144,31 +144,40 @@ impl Rosters {
 
     /// The level that the reach would sign in epoch `to`, were the river as it was at this level in `from`.
     ///
-    /// Only changes of the datum count: other tables mend gauges, and leave true levels as they are.
-    /// At each, it is the median over the stations that report on both sides.
+    /// Tables that mend a few gauges leave it as it is. New ones for most, as for a mistyped zero, move it.
     pub fn converted_mm(&self, level_mm: i32, from: Epoch, to: Epoch) -> Option<i32> {
         let changes = self.since(0).windows(2).filter(|it| {
+            let (before, after) = (&it[0].annex, &it[1].annex);
             let is_between = (from < it[1].from_epoch) != (to < it[1].from_epoch);
-            is_between && !Datum::are_same(it[0].annex.datum.as_ref(), it[1].annex.datum.as_ref())
+            let is_same_datum = Datum::are_same(before.datum.as_ref(), after.datum.as_ref());
+            is_between && (before.scale != after.scale || !is_same_datum)
         });
         let mut sides = Vec::from_iter(changes.map(|it| [it[0].from_epoch, it[1].from_epoch]));
         if to < from {
             sides.as_flattened_mut().reverse();
         }
-        sides.into_iter().try_fold(level_mm, |level_mm, [from, to]| {
-            let roster = self.at(from);
-            let reporting = roster.stations.iter().filter(|it| !roster.annex.awaits_table(&it.key));
-            let mut levels_mm = Vec::from_iter(reporting.filter_map(|it| {
-                let table = self.table(&it.key, from);
-                self.calibrated_mm(
-                    &it.key,
-                    to,
-                    table.map_or(Some(level_mm), |it| it.stage_mm(level_mm))?,
-                )
-            }));
-            levels_mm.sort_unstable();
-            levels_mm.get(levels_mm.len().saturating_sub(1) / 2).copied()
-        })
+        sides.into_iter().try_fold(level_mm, |mm, [from, to]| self.converted_once_mm(mm, from, to))
+    }
+
+    /// The gauges agree under the later tables, and the earlier level is the lower median of their reports.
+    /// The gauge that reported most gets to that level at the lowest water, so forwards it takes the upper median.
+    ///
+    /// A station that has lost its table could be anywhere in that order. It counts as the lowest, because a
+    /// flood stage that came out too high would hide a flood.
+    fn converted_once_mm(&self, level_mm: i32, from: Epoch, to: Epoch) -> Option<i32> {
+        let earlier = self.at(from.min(to));
+        let seated = earlier.stations.iter().filter(|it| !it.is_vacant());
+        let reporting = seated.filter(|it| !earlier.annex.awaits_table(&it.key));
+        let mut levels_mm = Vec::from_iter(reporting.map(|it| {
+            let table = self.table(&it.key, from);
+            let stage_mm = table.map_or(Some(level_mm), |it| it.stage_mm(level_mm))?;
+            let converted_mm = self.calibrated_mm(&it.key, to, stage_mm)?;
+            // There and back through one table could be a millimetre off.
+            Some(if table == self.table(&it.key, to) { level_mm } else { converted_mm })
+        }));
+        levels_mm.sort_unstable();
+        let median = levels_mm.len().saturating_sub(usize::from(to < from)) / 2;
+        levels_mm.into_iter().skip(median).flatten().next()
     }
 
     /// Up to data format 8, a step that gave a new datum with new tables left the other stations theirs.

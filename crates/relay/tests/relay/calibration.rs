@@ -1,5 +1,7 @@
 //! Flood alerts across a calibration, with flood stages that nobody has converted.
 
+use std::ops::RangeInclusive;
+
 use basin_archive::wire::{ReportsJson, VoucherWithRosterJson};
 use basin_protocol::roster::{Calibration, Table};
 use basin_reading::{Epoch, Report, SignedReport};
@@ -17,10 +19,14 @@ fn with_stages() -> Rig {
     rig
 }
 
-/// The gauges' zeros differ, and their median is at [`ZERO_MM`].
 fn calibrate(rig: &mut Rig, from_epoch: Epoch) {
-    let tables = (1..=30).map(|number| {
-        let zero_mm = ZERO_MM + 40 * (i32::from(number) - 15);
+    calibrate_some(rig, from_epoch, 1..=30, ZERO_MM);
+}
+
+/// The first gauge shows most. The sixteenth gives the lower median, and has this zero.
+fn calibrate_some(rig: &mut Rig, from_epoch: Epoch, gauges: RangeInclusive<u8>, zero_mm: i32) {
+    let tables = gauges.map(|number| {
+        let zero_mm = zero_mm + 40 * (i32::from(number) - 16);
         (identity(number).key(), Table::try_from(vec![(0, zero_mm), (1, zero_mm + 1)]).ok())
     });
     let (datum, tables) = ("NAVD88".to_owned().try_into().ok(), tables.collect());
@@ -54,6 +60,32 @@ async fn a_relay_converts_its_flood_stages_to_a_new_datum() {
     };
     assert!(series("?datetime=../..").await.contains("datum changed"));
     assert!(series("").await.contains("above NAVD88"));
+}
+
+#[tokio::test]
+async fn a_converted_stage_follows_the_median_gauge_and_is_never_too_high() {
+    for (gauges, too_low_mm) in [(1..=30, 0), (7..=30, 0), (1..=24, 6 * 40)] {
+        let mut rig = with_stages();
+        calibrate_some(&mut rig, 10, gauges, ZERO_MM);
+        let stage_mm = Some(ZERO_MM + 3000 - too_low_mm);
+        assert_eq!(rig.rosters.converted_mm(3000, 0, 10), stage_mm);
+        calibrate_some(&mut rig, 20, 10..=20, 0);
+        assert_eq!(rig.rosters.converted_mm(3000, 0, 20), stage_mm, "a few were remounted");
+    }
+}
+
+#[tokio::test]
+async fn converted_stages_follow_the_correction_of_a_mistyped_zero() {
+    let mut rig = with_stages();
+    let (relay, first) = (rig.relay(), rig.first_epoch);
+    for (epoch, zero_mm, stage_mm, name) in
+        [(first + 1, 10 * ZERO_MM, 3000, "watch"), (first + 2, ZERO_MM, 6000, "Major")]
+    {
+        calibrate_some(&mut rig, epoch, 1..=30, zero_mm);
+        rig.witnesses[0].learn(&rig.rosters);
+        rig.witnesses[0].record(&[rig.group.reading_of(epoch, zero_mm + stage_mm)]);
+        eventually(name, async || feed(&relay).await.contains(name)).await;
+    }
 }
 
 #[tokio::test]

@@ -226,3 +226,24 @@ fn a_cancellation_fails_if_orders_that_were_sent_after_its_plan_are_enacted() {
     };
     assert_eq!([Action::Cancel, delta(100)].map(passes), [false, true]);
 }
+
+#[test]
+fn o11_a_new_datum_ends_the_table_that_waits_with_a_newcomer() {
+    let table = |zero_mm| vec![(0, zero_mm), (1, zero_mm + 1)].try_into().ok();
+    let calibrate = |name: &str, mm| Action::Calibrate { station: name.into(), table: table(mm) };
+    let earlier = changes(&plan(&idle(), &[swap("s1", "s9"), calibrate("s9", 500)]).list);
+    let newcomer = earlier[0].newcomer().unwrap().0.key;
+    let its_table = |actions: &[Action]| {
+        let changes = changes(&plan(&waiting(&earlier), actions).list);
+        assert!(changes.contains(&earlier[0]));
+        changes.iter().find_map(|it| it.calibration()?.tables.get(&newcomer).cloned())
+    };
+    let mut rows =
+        Vec::from_iter(charter().stations[1..].iter().map(|it| calibrate(&it.name, 900)));
+    assert_eq!(its_table(&rows), Some(table(500)));
+    let datum = "NAVD88".to_owned().try_into().ok();
+    rows.push(Action::Set(Calibration { datum, ..Calibration::default() }.into()));
+    assert_eq!(its_table(&rows), None);
+    rows.push(calibrate("s9", 900));
+    assert_eq!(its_table(&rows), Some(table(900)));
+}
