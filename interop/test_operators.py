@@ -105,9 +105,11 @@ def test_a_newcomer_that_could_not_save_its_roster_does_not_start(tmp_path: Path
         keys.mkdir()
         run("keygen", keys / "new.key")
         config.write_text(config.read_text().replace('"identity.key"', f'"{keys}/new.key"'))
-        script = f"mount -o bind,ro {keys} {keys}; exec timeout 30 {BASIN} witness {config}"
-        ended = subprocess.run(["unshare", "--mount", "sh", "-ec", script], capture_output=True)
-        assert b"a newcomer must be able to write" in ended.stderr
+        for command in "witness", "check":
+            script = f"mount -o bind,ro {keys} {keys}; exec timeout 30 {BASIN} {command} {config}"
+            ended = subprocess.run(["unshare", "--mount", "sh", "-ec", script], capture_output=True)
+            assert ended.returncode == 1
+            assert b"w1 must be able to write" in ended.stdout + ended.stderr
 
 
 def test_a_founder_follows_its_authority_to_a_new_key(tmp_path: Path) -> None:

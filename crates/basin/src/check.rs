@@ -165,6 +165,9 @@ impl Findings {
     }
 
     fn witness(&mut self, config: &WitnessConfig) {
+        if config.identity.exists() {
+            self.of("identity", config.home().check_is_writable());
+        }
         self.of("pid_file", config.pid_file.as_deref().map_or(Ok(()), check_place));
         self.node(config.home(), "charters", &config.charters, Some(config));
     }

@@ -11,6 +11,7 @@ use basin_protocol::observer;
 use basin_protocol::roster::Rosters;
 use basin_protocol::statement::{Digest, decode};
 use basin_reading::{Epoch, GroupKey, ReachId};
+use rustix::fs::{Access, access};
 
 use crate::{data_format, files, keys, process};
 
@@ -45,6 +46,13 @@ impl Home<'_> {
         } else {
             Ok(())
         }
+    }
+
+    /// A witness stops if it cannot keep its marks and rosters beside its identity. It writes nothing.
+    pub fn check_is_writable(&self) -> Result<()> {
+        let dir = self.identity.with_file_name(".");
+        access(&dir, Access::WRITE_OK)
+            .with_context(|| format!("{} must be able to write in {}", self.name, dir.display()))
     }
 
     /// Refuses a pinned key or data of another charter or member. It writes nothing.

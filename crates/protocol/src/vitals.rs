@@ -49,6 +49,9 @@ pub struct Vitals {
     /// What its links of this reach have carried in both directions, in the `up_s` since its start.
     pub data_kb: u64,
     pub up_s: u32,
+    /// For a witness: its votes wait too long for its disk. Others learn of that by its report.
+    #[serde(skip)]
+    pub is_disk_slow: bool,
 }
 
 /// What a station tells the witnesses.

@@ -2,7 +2,7 @@
 
 use basin_adversary::sim::{Disk, Loss, Plan};
 use basin_protocol::Ledger;
-use basin_protocol::health::HealthReport;
+use basin_protocol::health::{HealthReport, Vitals};
 use basin_protocol::orders::Wait;
 use basin_protocol::statement::decode;
 use basin_reading::Page;
@@ -213,4 +213,14 @@ fn r4_a_leaver_that_copies_no_history_fetches_the_pages_of_its_own_outcomes() {
     send(&mut world, steps);
     world.run_epochs(Page::EPOCHS + 12);
     assert!(world.node(A).disk.page(early).is_some());
+}
+
+#[test]
+fn a_witness_with_a_slow_disk_says_that_it_does_not_vote() {
+    let mut world = World::signing(Plan::of(5, 4));
+    world.run_epochs(3);
+    world.give_these_vitals(A, Vitals { is_disk_slow: true, ..Vitals::default() });
+    let report = world.node(A).status().unwrap().health.unwrap();
+    assert!(!decode::<Signed<HealthReport>>(&report).unwrap().statement.votes);
+    assert!(world.warns(A, "syncs too slowly") && says_that_it_votes(&mut world, A));
 }

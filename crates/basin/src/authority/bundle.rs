@@ -19,6 +19,7 @@ use super::recover::RecoveryOrder;
 use super::register::Register;
 use super::succession::Succession;
 
+const HEADER_OF_ANY_RELEASE: &[u8] = b"basin orders v";
 const HEADER: &[u8] = b"basin orders v2\n";
 
 #[derive(Serialize, Deserialize)]
@@ -80,7 +81,9 @@ impl Bundle {
     /// It replaces only a file of its own kind, lest a slip in the name destroy a key or a list.
     pub fn write(&self, path: &Path) -> Result<()> {
         let (name, body) = (path.display(), encode(self));
-        let is_a_bundle = || fs::read(path).is_ok_and(|it| it.is_empty() || it.starts_with(HEADER));
+        let is_a_bundle = || {
+            fs::read(path).is_ok_and(|it| it.is_empty() || it.starts_with(HEADER_OF_ANY_RELEASE))
+        };
         ensure!(
             !path.exists() || path.is_file() && is_a_bundle(),
             "{name} exists, and holds no plan or orders"

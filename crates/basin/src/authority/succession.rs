@@ -4,7 +4,7 @@
 //! sending. So the plan records what it knew, and the sender compares that with the reach as it is.
 
 use anyhow::{Result, ensure};
-use basin_protocol::orders::List;
+use basin_protocol::orders::{List, Step};
 use basin_protocol::roster::{Change, EntryId};
 use serde::{Deserialize, Serialize};
 
@@ -75,7 +75,13 @@ impl Succession {
             "{}: the orders are stale, for list {live} has taken their place, and repeats what they were to cancel. Make a new plan",
             register.reach()
         );
+        // A later list may have taken back the operator's word, such as that a disk is guarded.
+        let has_lost_a_word = |ours: &Step| {
+            let mut live = standing.unfinished_steps().iter().filter(|it| it.change == ours.change);
+            self.repeated.contains(&ours.change) && live.any(|it| waivers(it) != waivers(ours))
+        };
         let revives = !self.repeated.iter().all(stands)
+            || list.steps.iter().any(has_lost_a_word)
             || (self.repeats_a_retire && standing.unfinished_erasure().is_none());
         ensure!(
             !revives || last >= list.number || self.planned_after.is_none_or(|it| it >= last),
@@ -120,6 +126,10 @@ pub fn announce(register: &Register, standing: &Standing, list: &List) {
     for what in cancelled(register, standing, list) {
         note(format_args!("{}: this cancels the unfinished order to {what}", register.reach()));
     }
+}
+
+fn waivers(Step { conditions, .. }: &Step) -> impl PartialEq + use<> {
+    (conditions.is_guarded, conditions.despite_lacking_history, conditions.excused.clone())
 }
 
 fn left_out<'a>(standing: &'a Standing, list: &List) -> impl Iterator<Item = &'a Change> {

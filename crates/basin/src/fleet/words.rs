@@ -53,7 +53,9 @@ pub fn absence(absence: &Absence) -> String {
     match absence {
         Absence::Silent(error) => format!("does not answer: \"{}\"", Text::<120>::new(error)),
         Absence::NotServed => "answers, but does not serve the reach".into(),
-        Absence::Starting => "has just started".into(),
+        Absence::Starting => {
+            "gives no report: it has just started, or `basin status` says why".into()
+        }
         Absence::Unsigned => "gave a report that it has not signed under this charter".into(),
         Absence::Stale { off_ms } => format!(
             "gave a report dated {} from this machine's time: it is stuck, or a clock is wrong",

@@ -233,3 +233,10 @@ fn a_newcomer_does_not_start_on_a_members_identity() {
         String::from_utf8(rig.shell(&start).stderr).unwrap().contains("identity of w1, not of w2")
     );
 }
+
+#[test]
+fn orders_replace_those_of_the_last_release() {
+    let rig = chartered();
+    rig.write("o", "basin orders v1\n");
+    rig.ok("order set o --charter desk/r01.toml --authority authority.key --delta-ms 140");
+}

@@ -1,9 +1,8 @@
 //! Whether a node may take part in a reach under its identity.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use basin_protocol::roster::Rosters;
 use basin_reading::NodeKey;
-use rustix::fs::{Access, access};
 
 use crate::{Home, keys};
 
@@ -14,9 +13,7 @@ pub(super) fn check(home: Home, own: &NodeKey, rosters: &Rosters) -> Result<()> 
     let pin_path = keys::pin_path(identity, rosters.charter().reach);
     keys::add_kept_rosters(&mut rosters, &pin_path);
     let Some((_, listed)) = rosters.last_listing(own) else {
-        let dir = identity.with_file_name(".");
-        return access(&dir, Access::WRITE_OK)
-            .with_context(|| format!("a newcomer must be able to write in {}", dir.display()));
+        return home.check_is_writable();
     };
     ensure!(
         listed.name == name || rosters.newest().members().all(|it| it.name != name),

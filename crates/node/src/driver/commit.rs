@@ -64,9 +64,12 @@ pub struct Commits<T> {
     held: Vec<T>,
     due_at: Option<Instant>,
     unrecorded: Unrecorded,
+    /// How long the last commits took.
+    durations: [Duration; 6],
 }
 
 struct UnderWay<T> {
+    began: Instant,
     writes: Arc<[Write]>,
     held: Vec<T>,
     result: Receiver<Result<Box<Disk>>>,
@@ -83,6 +86,7 @@ impl<T> Commits<T> {
             held: Vec::new(),
             due_at: None,
             unrecorded: Unrecorded::default(),
+            durations: Default::default(),
         }
     }
 
@@ -139,7 +143,7 @@ impl<T> Commits<T> {
         let writes = Arc::<[Write]>::from(mem::take(&mut self.writes));
         let (batch, held) = (Arc::clone(&writes), mem::take(&mut self.held));
         let result = on_a_disk_thread(&self.ringer, move || disk.commit(&batch).map(|()| disk))?;
-        self.under_way = Some(UnderWay { writes, held, result });
+        self.under_way = Some(UnderWay { began: Instant::now(), writes, held, result });
         self.due_at = None;
         Ok(())
     }
@@ -167,7 +171,14 @@ impl<T> Commits<T> {
         Ok(self.end(disk))
     }
 
+    /// Whether half of the last commits did. One stall is no fault.
+    pub fn often_take_over(&self, limit: Duration) -> bool {
+        2 * self.durations.iter().filter(|it| **it > limit).count() >= self.durations.len()
+    }
+
     fn end(&mut self, disk: Box<Disk>) -> Vec<T> {
+        self.durations.rotate_right(1);
+        self.durations[0] = self.under_way.as_ref().map_or(Duration::ZERO, |it| it.began.elapsed());
         (self.disk, self.unrecorded) = (Some(disk), Unrecorded::default());
         self.writes.iter().for_each(|write| self.unrecorded.add(write, &self.archive));
         self.under_way.take().map(|batch| batch.held).unwrap_or_default()

@@ -39,6 +39,7 @@ pub fn vitals(
         disk_mb,
         data_kb: (counters.sent_bytes + counters.received_bytes) / 1000,
         up_s: up.as_secs().try_into().unwrap_or(u32::MAX),
+        ..Vitals::default()
     }
 }
 

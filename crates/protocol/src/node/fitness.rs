@@ -19,6 +19,7 @@ pub(super) enum Unfit {
     ClockAhead,
     /// A roster has moved it, and it still lives on links to its old address.
     NotMoved,
+    SlowDisk,
 }
 
 impl fmt::Display for Unfit {
@@ -27,6 +28,7 @@ impl fmt::Display for Unfit {
             Self::ClockBehind => "this witness's clock is too far behind the others': set it",
             Self::ClockAhead => "this witness's clock is too far ahead of the others': set it",
             Self::NotMoved => "the roster has moved this witness: restart it at its new address",
+            Self::SlowDisk => "this witness's disk syncs too slowly for its votes to come in time",
         })
     }
 }
@@ -35,6 +37,7 @@ impl fmt::Display for Unfit {
 pub(super) struct Fitness {
     /// When each peer's link last came up, by the monotonic clock.
     connected_ms: BTreeMap<NodeKey, u64>,
+    pub is_disk_slow: bool,
 }
 
 impl Fitness {
@@ -47,6 +50,7 @@ impl Fitness {
     pub fn fault(&self, view: View, roster: &Roster) -> Option<Unfit> {
         clock_fault(view, roster)
             .or(self.is_at_an_old_address(view, roster).then_some(Unfit::NotMoved))
+            .or(self.is_disk_slow.then_some(Unfit::SlowDisk))
     }
 
     /// Links outlive a move, until any hiccup ends them. From the move's date a station dials only
@@ -87,7 +91,7 @@ pub(super) fn clock_fault(View { now, known, .. }: View, roster: &Roster) -> Opt
 
 /// Whether this witness and the others that it hears are a working quorum while that one moves, or once
 /// it is removed. To lose a dead one costs nothing, and a reach of one or two has none to spare anyway.
-pub(super) fn can_do_without(view: View, away: &NodeKey, is_removed: bool) -> bool {
+pub(super) fn can_do_without(view: View, own: &Fitness, away: &NodeKey, is_removed: bool) -> bool {
     let (View { now, known, .. }, roster) = (view, view.known.rosters.newest());
     if roster.witness_seat(away).is_none() || !known.clocks.hears(now, away) {
         return true;
@@ -95,7 +99,7 @@ pub(super) fn can_do_without(view: View, away: &NodeKey, is_removed: bool) -> bo
     let others = roster.witnesses.iter().filter(|it| it.key != *away);
     let heard = others.clone().filter(|it| known.clocks.hears(now, &it.key)).count();
     let quorum = WitnessQuorum::of(roster.witnesses.len() - usize::from(is_removed));
-    heard >= quorum.settling().min(others.count()) && clock_fault(view, roster).is_none()
+    heard >= quorum.settling().min(others.count()) && own.fault(view, roster).is_none()
 }
 
 /// Stations dial a witness, so this shows that they can reach it.

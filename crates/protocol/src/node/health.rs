@@ -39,6 +39,7 @@ impl Node {
             let list =
                 log.list().filter(|_| keys.orders.steps.iter().any(StepState::is_pending)).cloned();
             let votes = view.has_come(epoch) && view.may_vote(Slots::Epochs(Span::one(epoch)));
+            self.health.fitness.is_disk_slow = vitals.is_disk_slow;
             self.health.unfit = self.health.fitness.fault(view, roster);
             let votes = (votes || log.state().founding.is_none()) && self.health.unfit.is_none();
             let mut recent = (epoch.saturating_sub(Page::EPOCHS)..=epoch).rev();

@@ -47,8 +47,8 @@ impl Margins {
         let names = Vec::from_iter(slow.map(|it| it.name.as_str())).join(", ");
         (!names.is_empty()).then(|| {
             format!(
-                "reports often take over {close_ms} ms of the {allowed_ms} that delta_ms allows \
-                 them: raise it, or check the link, gauge and clock of {names}"
+                "reports often take over {close_ms} of the {allowed_ms} ms allowed: raise delta_ms, or \
+                 check the link, gauge and clock of {names}"
             )
         })
     }

@@ -89,7 +89,12 @@ impl Node {
                     && !self.health.fitness.is_at_an_old_address(view, roster)
                     && changes_in_turn(view).iter().all(|change| match change {
                         Change::RemoveWitness(it) | Change::Readdress { member: it, .. } => {
-                            can_do_without(view, it, matches!(change, Change::RemoveWitness(_)))
+                            can_do_without(
+                                view,
+                                &self.health.fitness,
+                                it,
+                                matches!(change, Change::RemoveWitness(_)),
+                            )
                         }
                         _ => true,
                     })

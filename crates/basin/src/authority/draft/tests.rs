@@ -247,3 +247,14 @@ fn o11_a_new_datum_ends_the_table_that_waits_with_a_newcomer() {
     rows.push(calibrate("s9", 900));
     assert_eq!(its_table(&rows), Some(table(900)));
 }
+
+#[test]
+fn an_older_plan_does_not_call_a_disk_guarded_again() {
+    let swap = Change::SwapStation { outgoing: member(1).key, incoming: member(6) };
+    let later = Standing { last_number: 2, ..waiting(&[swap]) };
+    let mut before = Standing { last_number: 1, ..later.clone() };
+    before.unfinished.as_mut().unwrap().steps[0].conditions.is_guarded = true;
+    let Draft { list, succession, .. } = plan(&before, &[delta(100)]);
+    let send = |now| succession.check_before(&register(), now, &List { number: 3, ..list.clone() });
+    assert!(send(&before).is_ok() && send(&later).is_err());
+}

@@ -164,3 +164,16 @@ fn the_ledger_answers_before_a_commit_as_the_archive_does_after_it() {
         }
     }
 }
+
+#[test]
+fn a_disk_is_slow_once_three_commits_have_been() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut commits = commits(dir.path());
+    let verdicts = [(); 3].map(|()| {
+        commits.write(put("lock-a"), Some(Duration::ZERO));
+        commits.begin_if_due().and_then(|()| commits.wait()).unwrap();
+        commits.often_take_over(Duration::ZERO)
+    });
+    assert_eq!(verdicts, [false, false, true]);
+    assert!(!commits.often_take_over(Duration::from_secs(3600)));
+}

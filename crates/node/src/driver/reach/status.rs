@@ -19,6 +19,8 @@ use crate::driver::{gauge, health};
 const CATCHING_UP_INTERVAL: Duration = Duration::from_millis(250);
 /// A reach whose summary is so much overdue is stuck.
 const SLACK: Duration = Duration::from_millis(1250);
+/// A quicker commit shows no slow disk, however short the period is: the machine may only be busy.
+const SLOW_COMMIT: Duration = Duration::from_secs(1);
 
 pub struct Showing {
     copies_no_history: bool,
@@ -77,7 +79,10 @@ impl Reach {
         self.showing.vitals_at_ms = health::next_vitals_ms(self.archive.schedule(), now_ms);
         self.showing.hurry();
         let (counters, up) = self.links.usage();
-        let vitals = health::vitals(&self.archive, self.gauge_fault(), &counters, up);
+        let mut vitals = health::vitals(&self.archive, self.gauge_fault(), &counters, up);
+        // A reading waits for three of a witness's syncs in a row.
+        vitals.is_disk_slow = self.role == Role::Witness
+            && self.commits.often_take_over(SLOW_COMMIT.max(self.period() / 3));
         self.handle(Event::Vitals(Box::new(vitals))).map(drop)
     }
 
