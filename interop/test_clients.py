@@ -101,6 +101,37 @@ def test_a_stream_loses_no_epoch_to_a_frozen_source_and_a_relay_that_restarts(cl
     assert [(it.epoch, it.level_mm) for it in readings] == signed(basin, readings[-1].epoch)[-5:]
 
 
+def test_the_witnesses_votes_take_a_stream_past_missed_epochs_while_a_source_is_down(
+    client, tmp_path
+):
+    with small_basin(tmp_path, witnesses=4) as basin:
+        basin.up()
+        (key := tmp_path / "r01.pem").write_bytes(basin.key_pem())
+        wait_for("a voucher", lambda: get_json(basin.url("/v1/reaches/r01/voucher", "w1")))
+        stations = ["r01-s01", "r01-s02"]
+        list(map(basin.kill, stations))
+        missed = basin.next_outcome()
+        assert missed["status"] == "missed"
+        epoch, url = missed["epoch"], basin.url("/v1/reaches/r01/", "w1")
+        voucher = client.proofs.check_voucher(
+            "r01", client.reading.load_key(key), get_json(url + "voucher")
+        )
+        proof = wait_for(
+            "a proof", lambda: get_json(f"{url}proofs/missed?from={epoch}&to={epoch}")
+        )[0]
+        assert epoch in client.proofs.check_missed(voucher, proof)
+        for false in [
+            {"roster": bytes(32)},
+            {"witnesses": voucher.witnesses * 2},
+            {"from_epoch": epoch + 1},
+        ]:
+            assert not client.proofs.check_missed(voucher._replace(**false), proof)
+        list(map(basin.start, stations))
+        reach = client.Reach("r01", key, [f"127.0.0.1:{free_port()}", basin.url("")])
+        assert next(reach.stream(after=epoch - 1)).epoch > epoch
+        assert get_json(f"{url}pages?from={epoch}&to={epoch}") == []
+
+
 def test_a_step_thins_the_history_and_an_empty_span_gives_an_empty_frame(client, basin):
     reach = client.Reach("r01", basin.key, basin.url(""))
     end = reach.latest().time

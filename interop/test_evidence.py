@@ -139,6 +139,27 @@ def test_a_dam_gives_its_own_bound_over_modbus_and_with_the_level_over_mqtt(
     assert verify(basin, messages)[0]
 
 
+def as_json(frame: pd.DataFrame) -> list[str]:
+    return [frame.to_json(), *(frame.to_json(orient="records", lines=it) for it in (False, True))]
+
+
+def test_verify_takes_pages_and_bare_readings_from_pandas_but_no_false_word(basin, readings):
+    frame = pd.read_csv(io.StringIO(history(basin, readings))).drop(columns="status")
+    assert all(verify(basin, it)[0] for it in as_json(frame.assign(time=frame.time_ms)))
+    assert "`time` is not" in verify(basin, frame.assign(time=5, status="signed").to_json())[1]
+    # The reach is too young for a page, and a false one is read like a true one.
+    page = {"reach": "r01", "first_epoch": 1, "last_epoch": 72, "missed": [], "opinions": 0}
+    page |= {"previous": "0" * 64, "readings": "0" * 64, "stations": []}
+    for saved in as_json(pd.DataFrame([{"page": page, "signature": frame.signature[0]}] * 2)):
+        assert verify(basin, saved)[1].count("epochs 1 to 72  FORGED") == 2
+    voucher = get_json(basin.url("/v1/reaches/r01/voucher"))
+    assert verify(basin, json.dumps(voucher))[0]
+    voucher["roster_text"] += "datum NAVD88\n"
+    assert not verify(basin, json.dumps(voucher))[0]
+    lacking = {"reach": "r01", "epoch": 1, "time_ms": 1, "status": "unknown"}
+    assert "unknown to its source" in verify(basin, json.dumps(lacking))[1]
+
+
 def test_an_inquiry_lists_and_plots_what_every_gauge_said(basin, readings, tmp_path):
     plot = tmp_path / "gate.svg"
     done = run("reports", basin.url(""), "--around", iso(readings[1]), "--plot", plot, check=True)
@@ -149,8 +170,12 @@ def test_an_inquiry_lists_and_plots_what_every_gauge_said(basin, readings, tmp_p
     words = " ".join(ElementTree.parse(plot).getroot().itertext())
     assert all(station in words for station in REPORTED_MM)
     assert verify(basin, done.stdout)[0] and verify(basin, frame.to_csv(sep=";"))[0]
+    assert set(rows.reading_status) == {"signed"}
+    for saved in as_json(frame):
+        assert verify(basin, saved) == verify(basin, done.stdout)
     frame.loc[rows.index[1], "level_mm"] += 1
-    assert "r01-s02 is FORGED" in verify(basin, frame.to_csv())[1]
+    for saved in [frame.to_csv(), *as_json(frame)]:
+        assert "r01-s02 is FORGED" in verify(basin, saved)[1]
 
     span = ["--from", iso(readings[0]), "--to", iso(readings[2]), "--step", 3]
     stepped = pd.read_csv(io.BytesIO(run("reports", basin.directory, *span, check=True).stdout))

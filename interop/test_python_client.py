@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import hashlib
 import json
 import sys
 import threading
@@ -86,15 +87,38 @@ def test_a_stream_waits_for_an_unknown_epoch_though_a_liar_denies_it(connect: Co
     assert first(2, connect(liar, relay).stream(after=1)) == [2, 3]
 
 
+def sign(text: str) -> str:
+    return base64.b64encode(SECRET.sign(text.encode())).decode()
+
+
+def page(mark: str, signed_for: int = 2, first_epoch: int = 1) -> list[dict]:
+    """The reach's first page. It claims this mark for epoch 2."""
+    fields = {"first_epoch": first_epoch, "last_epoch": first_epoch + 71, "previous": "0" * 64}
+    fields |= {mark: signed_for, "readings": "11", "opinions": 0}
+    text = "basin page v1\nreach r01\n" + "".join(f"{name} {it}\n" for name, it in fields.items())
+    return [{"page": fields | {mark: [2], "stations": []}, "signature": sign(text)}]
+
+
+def voucher(roster_text: str = "") -> dict:
+    fields = {"generation": 1, "from_epoch": 1, "period_ms": PERIOD_MS, "phase_ms": 0}
+    fields |= {"charter": "00", "roster": hashlib.sha256(roster_text.encode()).hexdigest()}
+    text = "".join(f"{name} {it}\n" for name, it in fields.items())
+    signature = sign(f"basin voucher v1\nreach r01\n{text}")
+    return fields | {
+        "stations": [],
+        "witnesses": [],
+        "signature": signature,
+        "roster_text": roster_text,
+    }
+
+
+@pytest.mark.parametrize("mark", ["missed", "undecided"])
 @pytest.mark.parametrize(("signed_for", "owed"), [(2, [3]), (1, [2])])
-def test_only_a_genuine_page_ends_the_wait(connect: Connect, signed_for: int, owed: list) -> None:
-    text = "basin page v1\nreach r01\nfirst_epoch 1\nlast_epoch 72\nprevious 00\n"
-    text += f"undecided {signed_for}\nreadings 11\nopinions 0\n"
-    page = {"first_epoch": 1, "last_epoch": 72, "previous": "00", "undecided": [2]}
-    page |= {"readings": "11", "opinions": 0, "stations": []}
-    pages = [{"page": page, "signature": base64.b64encode(SECRET.sign(text.encode())).decode()}]
+def test_only_a_genuine_page_ends_the_wait(
+    connect: Connect, mark: str, signed_for: int, owed: list
+) -> None:
     epochs = [marked(2, "unknown"), [reading(2, 1)]]
-    relay = saying(stream=[reading(3, 1)], epochs=epochs, pages=[pages])
+    relay = saying(stream=[reading(3, 1)], epochs=epochs, pages=[page(mark, signed_for)])
     assert first(1, connect(relay).stream(after=1)) == owed
 
 
@@ -103,8 +127,7 @@ def test_a_stream_waits_for_a_relay_that_is_down_while_a_liar_denies(connect: Co
     assert first(2, connect(liar, saying(epochs=["", [reading(2, 1)]])).stream(after=1)) == [2, 3]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client cannot check `missed`")
-def test_known_issue_a_liar_hides_nothing_while_the_relay_is_down_for_long(
+def test_a_liar_hides_nothing_while_the_relay_is_down_for_long(
     connect: Connect, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(basin_client.reach, "DISPUTE_S", 0)
@@ -122,13 +145,35 @@ def test_a_stale_latest_starts_no_stream_in_the_past(connect: Connect) -> None:
     assert first(1, connect(relay).stream()) == [3]
 
 
-@pytest.mark.parametrize(("caught_up", "owed"), [(True, [3]), (False, [2])])
+def test_the_first_page_shows_where_to_begin_while_a_source_is_down(connect: Connect) -> None:
+    pages = [page("missed", first_epoch=10**9)]
+    relay = saying(stream=[reading(10**9 + 1, 1)], epochs=[[reading(10**9, 1)]], pages=pages)
+    assert first(2, connect(saying(), relay).stream(after=0)) == [10**9, 10**9 + 1]
+
+
+def test_a_quick_liar_cannot_say_that_the_history_begins_later(
+    connect: Connect, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(basin_client.reach, "PAGE_EPOCHS", 1)
+    liar = saying(stream=[reading(4, 1)], epochs=[[*marked(4, "missed"), reading(2, 1)]])
+    relay = saying(epochs=["", [reading(3, 1)]])
+    assert first(2, connect(liar, relay).stream(after=1)) == [2, 3]
+
+
+@pytest.mark.parametrize(
+    ("caught_up", "roster_text", "owed"),
+    [(True, "\nrecovery 1 0", [3]), (False, "\nrecovery 1 0", [2]), (True, "", [2])],
+)
 def test_a_stream_goes_on_after_a_recovery(
-    connect: Connect, monkeypatch: pytest.MonkeyPatch, caught_up: bool, owed: list
+    connect: Connect, monkeypatch: pytest.MonkeyPatch, caught_up: bool, roster_text: str, owed: list
 ) -> None:
     monkeypatch.setattr(basin_client.reach, "DISPUTE_S", 0)
     known = {"status": [{"caught_up": caught_up}], "roster": [{"generation": 1, "from_epoch": 3}]}
-    relay = saying(stream=[reading(3, 1)], epochs=[marked(2, "unknown"), [reading(2, 1)]], **known)
+    known |= {
+        "voucher": [voucher(roster_text)],
+        "epochs": [marked(2, "unknown")] * 2 + [[reading(2, 1)]],
+    }
+    relay = saying(stream=[reading(3, 1)], **known)
     assert first(1, connect(relay).stream(after=1)) == owed
 
 
@@ -156,13 +201,25 @@ def test_no_source_hangs_or_crashes_a_call(connect: Connect) -> None:
 
 @pytest.mark.parametrize("step", [None, 2])
 def test_a_history_that_no_source_has_whole_is_an_error(connect: Connect, step: int | None) -> None:
-    def relay(status: str) -> Answer:
+    def relay(status: str, **more: list) -> Answer:
         held = "{epoch},{time_ms},{status},{level_mm},{signature}\n".format(**reading(3, 1))
         header = "epoch,time_ms,status,level_mm,signature\n"
-        return saying(history=[f"{header}2,{2 * PERIOD_MS},{status},,\n{held}"])
+        return saying(history=[f"{header}2,{2 * PERIOD_MS},{status},,\n{held}"], **more)
 
     span = "1970-01-01", "1970-01-02", step
     with pytest.raises(basin_client.Incomplete, match="epoch 2") as error:
         connect(relay("unknown")).history(*span)
     assert list(error.value.frame.epoch) == [3]
-    assert list(connect(relay("unknown"), relay("missed")).history(*span).epoch) == [3]
+    with pytest.raises(basin_client.Incomplete, match="epoch 2"):
+        connect(relay("unknown"), relay("missed")).history(*span)
+    proving = relay("missed", pages=[page("missed")])
+    assert list(connect(relay("unknown"), proving).history(*span).epoch) == [3]
+
+
+def test_a_liar_cannot_fail_a_history_by_misdating_an_unknown_epoch(connect: Connect) -> None:
+    header = "epoch,time_ms,status\n"
+    liar, relay = (
+        saying(history=[f"{header}{10**12},0,unknown"]),
+        saying(history=[header], voucher=[voucher()]),
+    )
+    assert connect(liar, relay).history("1970-01-01", "1970-01-02").empty

@@ -5,7 +5,7 @@ import logging
 import threading
 from collections.abc import Callable, Iterator
 
-from .reading import Outcome, Reading
+from .reading import Outcome, Reading, Status
 from .source import Source
 
 RECONNECT_S = 1.0
@@ -49,7 +49,7 @@ class Live:
                 for outcome in source.events():
                     if self._closed.is_set():
                         return
-                    if outcome["status"] == "signed":
+                    if Status(outcome["status"]) is Status.SIGNED:
                         self._offer(self._verify(outcome))
                     else:
                         self._offer_latest(source)

@@ -10,9 +10,10 @@ from pathlib import Path
 
 import pandas as pd
 
+from .absences import Absences
 from .asking import Sources, Unavailable
 from .live import Live
-from .reading import Outcome, Reading, load_key, undecided_epochs, verify
+from .reading import Outcome, Reading, Status, load_key, verify
 from .source import LEAST_BYTES_PER_S, Deadline, Source
 
 PAGE_EPOCHS = 1000
@@ -20,18 +21,16 @@ PAGE_EPOCHS = 1000
 STREAM_TIMEOUT_S = 60.0
 OUTCOME_BYTES = 200
 RETRY_S = 1.0
-# `missed` is unsigned here. So a source that is down or behind gets this long to disprove it.
+# An undecided epoch may have a reading all the same. A source gets this long to give it.
 DISPUTE_S = 20.0
 # Anybody can make up rows without a signature. Together they earn a source this much time at most.
 UNSIGNED_ROWS_S = 20.0
-# A reach signs again within so many epochs of the date of its recovery.
-RESUMPTION_EPOCHS = 24
 
 log = logging.getLogger(__package__)
 
 
 class Incomplete(Unavailable):
-    """No source knows the outcome of some epochs. `frame` has the readings that they do hold."""
+    """Some epochs may have readings that no source gives. `frame` has those that they do give."""
 
     frame: pd.DataFrame
 
@@ -96,9 +95,9 @@ class Reach:
                 if (epoch := int(row["epoch"])) <= before:
                     raise ValueError("its rows are out of order")
                 before = epoch
-                if row["status"] == "signed" and epoch not in held:
+                if (status := Status(row["status"])) is Status.SIGNED and epoch not in held:
                     held[epoch] = self.verify(row)
-                elif row["status"] == "unknown":
+                elif status is Status.UNKNOWN:
                     unknown[epoch] = int(row["time_ms"])
                 is_genuine = epoch in held and held[epoch].time_ms in span_ms
                 if is_genuine or (spare_bytes := spare_bytes - OUTCOME_BYTES) > 0:
@@ -116,13 +115,16 @@ class Reach:
         # The newest outcomes may just be on their way.
         due_ms, step_ms = (time.time() - DISPUTE_S) * 1000, step * 1000 if step else 1
         due_ms = max(due_ms, readings[-1].time_ms if readings else 0)
-        doubts = [
-            {ms // step_ms: epoch for epoch, ms in it.items() if epoch not in held and ms < due_ms}
-            for it in unknowns
-        ]
-        lacking = [epoch for at, epoch in doubts[0].items() if all(at in it for it in doubts)]
-        if (owed := self._first_owed(lacking)) is not None:
-            error = Incomplete(f"no source knows yet whether epoch {owed} has a reading")
+        firsts = {it.time_ms // step_ms: it.epoch for it in readings[::-1] if it.time_ms in span_ms}
+        absences = self._absences()
+
+        def matters(epoch: int, claimed_ms: int) -> bool:
+            ms = absences.tick_ms(epoch) or claimed_ms
+            return ms in span_ms and ms < due_ms and epoch < firsts.get(ms // step_ms, epoch + 1)
+
+        lacking = {epoch for it in unknowns for epoch, ms in it.items() if matters(epoch, ms)}
+        if (owed := absences.first_unproved(sorted(lacking), False)) is not None:
+            error = Incomplete(f"no source can show yet whether epoch {owed} has a reading")
             error.frame = frame
             raise error
         return frame
@@ -133,7 +135,9 @@ class Reach:
         while first < end:
             epochs = range(first, min(first + PAGE_EPOCHS, end))
             try:
-                held, first = self._settled(epochs, end, dispute)
+                held, first = self._settled(
+                    epochs, end, warned_at == first and dispute.has_passed()
+                )
                 yield from (held[it] for it in epochs if it < first and it in held)
                 if first < epochs.stop:
                     raise Unavailable("its outcome is not known")
@@ -143,68 +147,36 @@ class Reach:
                 warned_at = first
                 time.sleep(RETRY_S)
 
-    def _settled(
-        self, epochs: range, end: int, dispute: Deadline
-    ) -> tuple[dict[int, Reading], int]:
+    def _settled(self, epochs: range, end: int, is_stuck: bool) -> tuple[dict[int, Reading], int]:
         """The readings that the sources have, and the first epoch that is in doubt."""
         held: dict[int, Reading] = {}
 
-        # An answer begins at the reach's first epoch, which may be far on.
-        beginnings: list[int] = []
-
-        def gather(source: Source, deadline: Deadline) -> set[int]:
+        def gather(source: Source, deadline: Deadline) -> tuple[int, set[int]]:
+            """Returns the source's word for where the history begins, and for what was missed."""
             leaf = f"epochs?from={epochs[0]}&to={end - 1}"
-            outcomes = source.json(leaf, deadline, OUTCOME_BYTES * len(epochs))
-            signed = [self.verify(it) for it in outcomes if it["status"] == "signed"]
-            held.update({it.epoch: it for it in signed if it.epoch in epochs})
-            beginnings.append(int(outcomes[0]["epoch"]) if outcomes else end)
-            return {it["epoch"] for it in outcomes if it["status"] == "unknown"}
+            outcomes, missed = source.json(leaf, deadline, OUTCOME_BYTES * len(epochs)), set()
+            for outcome in outcomes:
+                match Status(outcome["status"]):
+                    case Status.SIGNED if (reading := self.verify(outcome)).epoch in epochs:
+                        held[reading.epoch] = reading
+                    case Status.MISSED:
+                        missed.add(outcome["epoch"])
+            return int(outcomes[0]["epoch"]) if outcomes else end, missed
 
-        unknowns = self._sources.ask(gather, lambda: len(held) == len(epochs))
-        lacking = [it for it in epochs if it not in held]
-        if lacking and len(unknowns) < len(self._sources) and not dispute.has_passed():
-            return held, lacking[0]
-        doubted = set.intersection(*unknowns) if dispute.has_passed() else set.union(*unknowns)
-        given_up = self._given_up_before() if doubted and dispute.has_passed() else 0
-        owed = self._first_owed(it for it in lacking if it in doubted and it >= given_up)
-        return held, max(epochs.stop, min(beginnings)) if owed is None else owed
-
-    def _given_up_before(self) -> int:
-        """A recovery leaves epochs undecided, and the page that says so takes minutes.
-
-        So where no source that has caught up knows an epoch from before the roster, none will.
-        """
-
-        def ask(source: Source, deadline: Deadline) -> int:
-            if not source.json("status", deadline)["caught_up"]:
-                return 0
-            roster = source.json("roster", deadline)
-            return int(roster["from_epoch"]) + RESUMPTION_EPOCHS if roster["generation"] else 0
-
-        try:
-            return min(self._sources.ask(ask))
-        except Unavailable:
-            return 0
-
-    def _first_owed(self, unknown: Iterable[int]) -> int | None:
-        """The first of these epochs that no signed page lists as undecided for good."""
-        undecided: set[int] = set()
-        for epoch in unknown:
-            if epoch not in undecided:
-                undecided = self._undecided_beside(epoch)
-            if epoch not in undecided:
-                return epoch
-        return None
-
-    def _undecided_beside(self, epoch: int) -> set[int]:
-        def ask(source: Source, deadline: Deadline) -> list[int]:
-            pages = source.json(f"pages?from={epoch}&to={epoch}", deadline)
-            return undecided_epochs(self.name, self._key, pages[0]) if pages else []
-
-        try:
-            return {it for listed in self._sources.ask(ask) for it in listed}
-        except Unavailable:
-            return set()
+        absences = self._absences()
+        # First, since a source may catch up after it has called an epoch unknown.
+        given_up = absences.left_by_a_recovery() if is_stuck else range(0)
+        words = self._sources.ask(gather, lambda: len(held) == len(epochs))
+        lacking, beginning = [it for it in epochs if it not in held], 0
+        # One source is honest, so what all of them say needs no proof.
+        if have_all_answered := len(words) == len(self._sources):
+            beginning = min(first for first, _ in words)
+            denied = set.intersection(*(missed for _, missed in words))
+            lacking = [
+                it for it in lacking if not (it < beginning or it in denied or it in given_up)
+            ]
+        owed = absences.first_unproved(lacking, not (have_all_answered or is_stuck))
+        return held, max(epochs.stop, beginning, absences.first_epoch) if owed is None else owed
 
 
 def _utc(time: date | str) -> pd.Timestamp:

@@ -1,9 +1,9 @@
 """A signed reading, and its check."""
 
 import base64
-import json
 from collections.abc import Mapping
 from datetime import UTC, datetime
+from enum import Enum
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -16,6 +16,14 @@ Outcome = Mapping[str, Any]
 
 class Forgery(ValueError):
     """The reach's key did not sign this."""
+
+
+class Status(Enum):
+    """What a source says of an epoch."""
+
+    SIGNED = "signed"
+    MISSED = "missed"
+    UNKNOWN = "unknown"
 
 
 class Reading(NamedTuple):
@@ -49,24 +57,6 @@ def verify(reach: str, key: Ed25519PublicKey, outcome: Outcome) -> Reading:
     except (InvalidSignature, KeyError, OverflowError, TypeError, ValueError) as error:
         raise Forgery(f"not a reading that {reach} signed with this key") from error
     return Reading(reach, epoch, time_ms, level_mm, outcome["signature"])
-
-
-def undecided_epochs(reach: str, key: Ed25519PublicKey, signed: Mapping[str, Any]) -> list[int]:
-    """The epochs that a genuine page lists as having no outcome."""
-    page = signed["page"]
-    lines = ["basin page v1", f"reach {reach}"]
-    lines += [f"{it} {page[it]}" for it in ("first_epoch", "last_epoch", "previous")]
-    lines += [f"{it} {epoch:d}" for it in ("missed", "undecided") for epoch in page.get(it, [])]
-    lines += [f"{it} {page[it]}" for it in ("readings", "opinions")]
-    for it in page["stations"]:
-        marks = ("off_mm", "unheard_percent", "flat", "equivocated")
-        score = " ".join(f"{mark} {json.dumps(it[mark])}" for mark in marks)
-        lines.append(f"station {it['name']} {it['key']} {it['verdict']} {score}")
-    try:
-        key.verify(base64.b64decode(signed["signature"]), "\n".join([*lines, ""]).encode())
-    except InvalidSignature as error:
-        raise Forgery(f"not a page that {reach} signed with this key") from error
-    return page.get("undecided", [])
 
 
 def _whole(number: float | str) -> int:

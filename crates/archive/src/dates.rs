@@ -87,6 +87,27 @@ pub fn timestamp(time_ms: u64) -> Timestamp {
     time.unwrap_or(Timestamp::MAX)
 }
 
+/// Whether a spreadsheet may show this time so, in UTC. It may round or cut off the seconds, and put the
+/// day, the month or the year first.
+pub fn could_be_shown_as(ms: u64, text: &str) -> bool {
+    let numbers = |text: &str| -> Vec<u32> {
+        text.split(|it: char| !it.is_ascii_digit()).filter_map(|it| it.parse().ok()).collect()
+    };
+    let (shown, letters) =
+        (numbers(text), text.to_uppercase().replace(|it: char| !it.is_alphabetic(), ""));
+    [ms, ms.saturating_add(500)].map(timestamp).into_iter().any(|time| {
+        let hour = match letters.as_str() {
+            "" => "%H",
+            half if half == time.strftime("%p").to_string() => "%I",
+            _ => return false,
+        };
+        ["%Y %m %d", "%m %d %Y", "%d %m %Y", "%m %d %y", "%d %m %y"].into_iter().any(|date| {
+            let whole = numbers(&time.strftime(&format!("{date} {hour} %M %S %3f")).to_string());
+            shown.len() >= 5 && whole.starts_with(&shown)
+        })
+    })
+}
+
 /// Unix time of an HTTP header's date.
 pub fn http_date_ms(text: &str) -> Option<u64> {
     jiff::fmt::rfc2822::parse(text).ok()?.timestamp().as_millisecond().try_into().ok()

@@ -181,6 +181,17 @@ pub enum Verdict {
     Unknown,
 }
 
+impl Verdict {
+    /// As JSON and CSV spell it.
+    pub fn status(self) -> &'static str {
+        match self {
+            Self::Signed { .. } => "signed",
+            Self::Missed => "missed",
+            Self::Unknown => "unknown",
+        }
+    }
+}
+
 impl OutcomeJson {
     pub fn new(reach: ReachId, schedule: Schedule, epoch: Epoch, outcome: Option<Outcome>) -> Self {
         let verdict = match outcome {

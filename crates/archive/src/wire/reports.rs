@@ -21,6 +21,13 @@ pub struct ReportsJson {
     pub voucher: Option<VoucherJson>,
 }
 
+impl ReportsJson {
+    /// Levels on different scales do not compare, and so give no bound.
+    pub fn has_one_scale(&self) -> bool {
+        self.reports.windows(2).all(|pair| pair[0].scale == pair[1].scale)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReportJson {
     #[serde(deserialize_with = "name")]

@@ -9,7 +9,7 @@ use basin_cluster::Role;
 use basin_reading::{Epoch, GroupKey, Quorum, ReachId, Schedule, SignedVoucher, Voucher, bound_mm};
 use basin_relay::client::Client;
 use basin_relay::wire::{
-    MAX_REPORT_EPOCHS_PER_ANSWER, OutcomeJson, ReachJson, ReportsJson, StatusJson,
+    MAX_REPORT_EPOCHS_PER_ANSWER, OutcomeJson, ReachJson, ReportsJson, StatusJson, Verdict,
 };
 use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, stream};
@@ -158,8 +158,11 @@ impl Checker {
         both.sort_by_key(|it| voucher_of(it).map(|it| (it.from_epoch, it.generation)));
         let [older, mut pooled] = both;
         pooled.reports.extend(older.reports);
-        if older.outcome.signed_reading().is_some() {
-            pooled.outcome = older.outcome;
+        match (older.outcome.verdict, pooled.outcome.verdict) {
+            (Verdict::Signed { .. }, _) | (Verdict::Missed, Verdict::Unknown) => {
+                pooled.outcome = older.outcome
+            }
+            (Verdict::Missed | Verdict::Unknown, _) => {}
         }
         if let Some(voucher) = voucher_of(&pooled) {
             self.check(&mut pooled, &voucher);
@@ -177,8 +180,9 @@ impl Checker {
             .retain(|it| it.check(voucher, epoch).is_ok_and(|it| authors.insert(it.station)));
         let (levels, quorum) =
             (json.reports.iter().map(|it| it.level_mm), Quorum::of(voucher.stations.len()));
-        json.outcome.bound_mm =
-            reading.and_then(|it| bound_mm(it.reading.level_mm, levels, quorum));
+        json.outcome.bound_mm = reading
+            .filter(|_| json.has_one_scale())
+            .and_then(|it| bound_mm(it.reading.level_mm, levels, quorum));
         (reach, time_ms) == (self.reach, self.schedule.tick_ms(epoch))
             && voucher.from_epoch <= epoch
             && reading.is_none_or(|it| it.verify(&self.key).is_ok())

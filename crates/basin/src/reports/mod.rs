@@ -24,7 +24,7 @@ use crate::source::SourceArgs;
 use crate::system::{note, now_ms, say};
 
 const HEADER: &str = "reach,epoch,time_ms,time,station,level_mm,reading_mm,bound_mm,\
-                      signature,reading_signature,voucher,scale";
+                      signature,reading_signature,voucher,scale,reading_status";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -118,7 +118,8 @@ fn write_rows(
     let OutcomeJson { reach, epoch, time_ms, bound_mm, .. } = json.outcome;
     let (reach, time, reading) =
         (reach.to_string(), show::time(time_ms), json.outcome.signed_reading());
-    let reading_mm = reading.map(|it| it.reading.level_mm);
+    let (reading_mm, status) =
+        (reading.map(|it| it.reading.level_mm), json.outcome.verdict.status());
     let mut proofs = (reading.map(|it| it.signature.to_text()), None);
     if json.voucher.is_some() && json.voucher != *last_voucher {
         proofs.1 = Some(serde_json::to_string(&json.voucher)?);
@@ -130,7 +131,7 @@ fn write_rows(
         let mark = if report.station.starts_with(['=', '+', '-', '@']) { "'" } else { "" };
         let said = (format!("{mark}{}", report.station), report.level_mm, reading_mm, bound_mm);
         let signatures = (report.signature.to_text(), std::mem::take(&mut proofs));
-        rows.serialize((&reach, epoch, time_ms, &time, said, signatures, report.scale))?;
+        rows.serialize((&reach, epoch, time_ms, &time, said, signatures, report.scale, status))?;
     }
     rows.flush()
 }

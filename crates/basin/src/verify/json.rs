@@ -5,24 +5,25 @@ use std::io::{self, BufReader, Read};
 use std::{fmt, iter, mem};
 
 use anyhow::{Context, Error, Result, ensure};
+use basin_reading::SignedVoucher;
 use basin_relay::audit::check_plain;
 use basin_relay::in_order::InOrder;
-use basin_relay::wire::VoucherJson;
+use basin_relay::wire::VoucherWithRosterJson;
 use serde::de::{self, Deserialize, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde_json::{Deserializer, Map, Value, from_value};
 
 use super::Claim;
+use super::rows::{Claims, Parsed, parse_record};
 
 /// About so much text is parsed in one job.
 const PIECE_BYTES: usize = 1 << 20;
 
 pub fn read(mut text: impl Read, take: &mut impl FnMut(Claim)) -> Result<()> {
-    let mut number = 0;
-    let mut take = |claim: Result<Option<Claim>>| {
+    let (mut number, mut claims) = (0, Claims::new(take));
+    let mut take = |claim: Result<Option<Parsed>>| {
         number += 1;
-        let claim = claim.with_context(|| format!("malformed, from outcome {number} on"))?;
-        claim.into_iter().for_each(&mut *take);
-        Ok(())
+        let added = claim.and_then(|it| it.map_or(Ok(()), |it| claims.add(it)));
+        added.with_context(|| format!("malformed, from outcome {number} on"))
     };
     let mut take_piece = |(claims, ending): (Vec<_>, Result<()>)| {
         claims.into_iter().try_for_each(&mut take).and(ending)
@@ -38,7 +39,9 @@ pub fn read(mut text: impl Read, take: &mut impl FnMut(Claim)) -> Result<()> {
     }
     pieces.try_for_each(take_piece)?;
     // What is left is malformed, or one long value, which only one thread can parse.
-    parse_from(place, unparsed.as_slice().chain(text), &mut take)
+    parse_from(place, unparsed.as_slice().chain(text), &mut take)?;
+    claims.finish();
+    Ok(())
 }
 
 /// `None` unless the text begins with a whole object or array.
@@ -64,10 +67,10 @@ impl Place {
     }
 }
 
-type Take<'a> = &'a mut dyn FnMut(Result<Option<Claim>>) -> Result<()>;
+type Take<'a> = &'a mut dyn FnMut(Result<Option<Parsed>>) -> Result<()>;
 
 /// The claims, and then whether the text is sound to its end.
-fn parse_piece(text: &[u8], place: Place) -> (Vec<Result<Option<Claim>>>, Result<()>) {
+fn parse_piece(text: &[u8], place: Place) -> (Vec<Result<Option<Parsed>>>, Result<()>) {
     let mut claims = Vec::new();
     let mut take = |claim| {
         claims.push(claim);
@@ -89,7 +92,7 @@ fn parse_from(Place { lines, columns }: Place, text: impl Read, take: Take) -> R
         ensure!(!more.is_io(), more);
         let mut taken = Ok(());
         let mut take_item = |item| {
-            taken = take(claim(item));
+            taken = take(parse(item));
             taken.is_ok()
         };
         let value = de::Deserializer::deserialize_any(&mut text, Tidier(Some(&mut take_item)));
@@ -102,12 +105,16 @@ fn parse_from(Place { lines, columns }: Place, text: impl Read, take: Take) -> R
 fn take_all_of(value: Value, take: Take) -> Result<()> {
     let values = match value {
         Value::Array(values) => values,
-        Value::Object(columns) if columns.get("epoch").is_some_and(Value::is_object) => {
+        Value::Object(columns)
+            if ["epoch", "signature"]
+                .iter()
+                .any(|it| columns.get(*it).is_some_and(Value::is_object)) =>
+        {
             rows_of(columns).context("it is a data frame, but its rows are not numbered")?
         }
         one => vec![one],
     };
-    values.into_iter().try_for_each(|it| take(claim(it)))
+    values.into_iter().try_for_each(|it| take(parse(it)))
 }
 
 /// Unless it is told otherwise, pandas writes each column as an object of cells by row number.
@@ -119,6 +126,20 @@ fn rows_of(columns: Map<String, Value>) -> Result<Vec<Value>> {
         }
     }
     Ok(rows.into_values().collect())
+}
+
+fn parse(value: Value) -> Result<Option<Parsed>> {
+    let has = |name| value.get(name).is_some();
+    let is_a_row =
+        has("epoch") && (has("station") || has("time") || (has("signature") && !has("status")));
+    match value {
+        Value::Object(fields)
+            if is_a_row && !fields.values().any(|it| it.is_object() || it.is_array()) =>
+        {
+            parse_record(fields).map(Some)
+        }
+        value => Ok(claim(value)?.map(Parsed::Claim)),
+    }
 }
 
 /// `None` for a dam's message that has no reading.
@@ -165,7 +186,11 @@ fn claim_of_its_kind(mut value: Value) -> Result<Option<Claim>> {
     } else if has("reports") {
         Claim::Reports(from_value(value)?)
     } else if has("charter") {
-        Claim::Voucher(Box::new(from_value::<VoucherJson>(value)?.into()))
+        let VoucherWithRosterJson { voucher, roster_text, .. } = from_value(value)?;
+        let signed = SignedVoucher::from(voucher);
+        let is_its_own = roster_text.is_none_or(|it| signed.voucher.annex_in(&it).is_some());
+        ensure!(is_its_own, "`roster_text` is not the roster that the voucher names");
+        Claim::Voucher(Box::new(signed))
     } else if !has("status") && (has("alarm") || has("online_at_ms")) {
         return Ok(None);
     } else {

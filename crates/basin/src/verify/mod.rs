@@ -15,7 +15,7 @@ use basin_reading::{GroupKey, Quorum, SignedReading, SignedVoucher, Voucher, bou
 use basin_relay::Verifier;
 use basin_relay::audit::genuine_page;
 use basin_relay::in_order::InOrder;
-use basin_relay::wire::{OutcomeJson, PageJson, ReportsJson};
+use basin_relay::wire::{OutcomeJson, PageJson, ReportsJson, Verdict};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
 use crate::show;
@@ -210,9 +210,10 @@ impl Claim {
 }
 
 fn describe(genuine: &OutcomeJson) -> String {
-    match genuine.signed_reading() {
-        Some(signed) => format!("{}  verified", show::level(signed.reading.level_mm)),
-        None => "no reading, so nothing to check".into(),
+    match genuine.verdict {
+        Verdict::Signed { level_mm, .. } => format!("{}  verified", show::level(level_mm)),
+        Verdict::Missed => "no reading, so nothing to check".into(),
+        Verdict::Unknown => "unknown to its source, so nothing to check".into(),
     }
 }
 
@@ -231,7 +232,7 @@ fn check_reports(json: &ReportsJson, voucher: Option<&Voucher>) -> Result<String
         }
     }
     let (count, quorum) = (levels.len(), Quorum::of(voucher.stations.len()));
-    let proved_mm = (json.outcome.signed_reading())
+    let proved_mm = (json.outcome.signed_reading().filter(|_| json.has_one_scale()))
         .and_then(|it| bound_mm(it.reading.level_mm, levels.into_values(), quorum));
     let proved = proved_mm.map_or("no bound".into(), |mm| format!("a bound of {mm} mm"));
     match claimed_mm.filter(|_| claimed_mm != proved_mm) {

@@ -4,42 +4,89 @@ use std::io::BufRead;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use basin_archive::dates::When;
+use basin_archive::dates::{When, could_be_shown_as};
 use basin_node::measurement::{last_place, whole_number};
 use basin_node::table::{self, keyword};
 use basin_reading::{Scale, Signature};
 use basin_relay::in_order::InOrder;
 use basin_relay::wire::text::Text;
 use basin_relay::wire::{OutcomeJson, ReportJson, ReportsJson, Verdict};
+use serde_json::{Map, Value};
 
 use super::Claim;
 use super::chunks::read_rows;
+use crate::show;
 use crate::system::note;
 
 /// So much of a file is parsed in one job.
 const CHUNK_BYTES: usize = 1 << 19;
 const CHECKED_COLUMNS: &str = "reach epoch time_ms time status level_mm signature bound_mm station \
-    reading_mm reading_signature voucher";
+    reading_mm reading_signature reading_status voucher scale";
 const NO_HEADER: &str =
     "it is not JSON, and no row from line 1 on is a header with `epoch` and `signature`";
 
 pub fn read(input: &mut dyn BufRead, take: &mut impl FnMut(Claim)) -> Result<()> {
-    let (mut listed, mut pages) = (None::<Box<ReportsJson>>, 0);
-    each_row(input, |parsed| {
+    let mut claims = Claims::new(take);
+    each_row(input, |parsed| claims.add(parsed))?;
+    claims.finish();
+    Ok(())
+}
+
+/// Passes claims on, and joins the rows of each epoch's reports into one.
+pub struct Claims<F> {
+    take: F,
+    listed: Option<Box<ReportsJson>>,
+    pages: u64,
+}
+
+impl<F: FnMut(Claim)> Claims<F> {
+    pub fn new(take: F) -> Self {
+        Self { take, listed: None, pages: 0 }
+    }
+
+    pub fn add(&mut self, parsed: Parsed) -> Result<()> {
         match parsed {
-            Parsed::Page => pages += 1,
-            Parsed::Outcome(outcome) => take(Claim::Outcome(outcome)),
+            Parsed::Page => self.pages += 1,
+            Parsed::Claim(claim) => (self.take)(claim),
             Parsed::Report(row) => {
                 let epoch: u64 = row.number("epoch")?;
-                listed.take_if(|it| it.outcome.epoch != epoch).map(Claim::Reports).map(&mut *take);
-                row.add_report(&mut listed)?;
+                let ended = self.listed.take_if(|it| it.outcome.epoch != epoch);
+                ended.map(Claim::Reports).map(&mut self.take);
+                row.add_report(&mut self.listed)?;
             }
         }
         Ok(())
-    })?;
-    listed.map(Claim::Reports).map(take);
-    if pages > 0 {
-        note(format_args!("note: {pages} pages are not checked, since CSV cannot hold a page"));
+    }
+
+    pub fn finish(self) {
+        let Self { take, listed, pages } = self;
+        listed.map(Claim::Reports).map(take);
+        if pages > 0 {
+            note(format_args!("note: {pages} pages are not checked, since CSV cannot hold a page"));
+        }
+    }
+}
+
+/// A row that a data frame has saved as JSON, where a `time` may have become Unix milliseconds.
+pub fn parse_record(fields: Map<String, Value>) -> Result<Parsed> {
+    let cell = |(name, value): (String, Value)| {
+        let text = match (value.as_u64().filter(|_| name == "time"), value) {
+            (Some(ms), _) => show::time(ms),
+            (None, Value::String(text)) => text,
+            (None, other) => other.to_string(),
+        };
+        (keyword(&name), text)
+    };
+    let (columns, cells): (Vec<_>, _) = fields.into_iter().map(cell).unzip();
+    check_columns(&columns)?;
+    Row { columns: columns.into(), cells }.parse()
+}
+
+/// Another reader might take the second of two columns.
+fn check_columns(columns: &[String]) -> Result<()> {
+    for name in CHECKED_COLUMNS.split(' ') {
+        let count = columns.iter().filter(|it| *it == name).count();
+        ensure!(count <= 1, "there are two columns `{name}`");
     }
     Ok(())
 }
@@ -51,8 +98,13 @@ fn is_header(columns: &[String]) -> bool {
 /// Another reader may take an earlier line for the header, and show this one as data.
 fn looks_like_a_row(line: &str) -> bool {
     let cells = || line.split([',', ';', '\t', '|']).map(|it| it.trim_matches(['"', '\'', ' ']));
-    cells().any(|it| it.len() >= 86 && !it.contains(' '))
+    let mut words = line.split(|it: char| !it.is_ascii_alphanumeric() && !"+/".contains(it));
+    let has_a_signature = words.any(|it| it.len() >= 86);
+    let values =
+        cells().filter(|it| it.trim_start_matches('-').starts_with(|it: char| it.is_ascii_digit()));
+    has_a_signature
         || (cells().filter(|it| !it.is_empty()).count() > 2
+            && values.count() > 1
             && cells().any(|it| whole_number(it).is_some()))
 }
 
@@ -84,8 +136,8 @@ fn each_row(input: &mut dyn BufRead, mut take: impl FnMut(Parsed) -> Result<()>)
         header = format!("{}\n", found.context(NO_HEADER)?);
         // The reader prefers one separator, and would take all above such a header for a title.
         let is_another = |it: &str| {
-            it != header.trim_end_matches('\n')
-                && it.to_ascii_lowercase().contains("signature")
+            it.to_ascii_lowercase().contains("signature")
+                && it.replace('"', "") != header.replace(['"', '\n'], "")
                 && table::read(it, is_header).is_ok()
         };
         if let Some(at) = text.lines().position(is_another) {
@@ -103,11 +155,7 @@ fn each_row(input: &mut dyn BufRead, mut take: impl FnMut(Parsed) -> Result<()>)
 /// Each row comes with its line in the file.
 fn parse_chunk(text: &str, lines_before: usize) -> Result<Vec<(usize, Result<Parsed>)>> {
     let (columns, rows) = table::read(text, is_header).map_err(|_| anyhow!(NO_HEADER))?;
-    // Another reader might take the second.
-    for name in CHECKED_COLUMNS.split(' ') {
-        let count = columns.iter().filter(|it| *it == name).count();
-        ensure!(count <= 1, "there are two columns `{name}`");
-    }
+    check_columns(&columns)?;
     let columns = Arc::<[String]>::from(columns);
     let parse = |cells| Row { columns: columns.clone(), cells }.parse();
     let numbered = |row: Result<table::Row, table::BadRow>| match row {
@@ -117,14 +165,14 @@ fn parse_chunk(text: &str, lines_before: usize) -> Result<Vec<(usize, Result<Par
     Ok(rows.map(numbered).collect())
 }
 
-enum Parsed {
+pub enum Parsed {
     Page,
-    Outcome(OutcomeJson),
+    Claim(Claim),
     /// What it says depends on the rows before it.
     Report(Row),
 }
 
-struct Row {
+pub struct Row {
     columns: Arc<[String]>,
     cells: Vec<String>,
 }
@@ -134,7 +182,7 @@ impl Row {
         Ok(if self.text("page").is_some() && self.text("level_mm").is_none() {
             Parsed::Page
         } else if self.text("station").is_none() {
-            Parsed::Outcome(self.outcome()?)
+            Parsed::Claim(Claim::Outcome(self.outcome()?))
         } else {
             Parsed::Report(self)
         })
@@ -170,9 +218,10 @@ impl Row {
     /// A spreadsheet saves `time_ms` rounded, as 1.79939E+12, and leaves `time` as it was.
     fn time_ms(&self) -> Result<u64> {
         let in_utc = |it: &str| it.parse::<When>().or_else(|_| format!("{it}Z").parse());
-        let time =
-            self.text("time").map(in_utc).transpose().map_err(|it| anyhow!("`time` {it}"))?;
         let (written_ms, text) = (self.number::<u64>("time_ms")?, self.needed("time_ms")?);
+        let is_a_spreadsheets = |it: &str| in_utc(it).is_err() && could_be_shown_as(written_ms, it);
+        let time = self.text("time").filter(|it| !is_a_spreadsheets(it)).map(in_utc);
+        let time = time.transpose().map_err(|it| anyhow!("`time` {it}"))?;
         let Some(shown_ms) = time.map(|it| *it.span_ms().start()) else {
             ensure!(
                 last_place(text) <= 1000.0,
@@ -224,7 +273,11 @@ impl Row {
                     signature().context("the rows must stay whole, and in their order")?;
                 Verdict::Signed { level_mm, signature }
             }
-            None => Verdict::Unknown,
+            None => match self.text("reading_status") {
+                Some("missed") => Verdict::Missed,
+                Some("unknown") | None => Verdict::Unknown,
+                Some(other) => bail!("`reading_status` is {other:?}, but it has no `reading_mm`"),
+            },
         })?;
         let voucher = self.text("voucher").map(serde_json::from_str).transpose();
         let voucher = voucher.context("`voucher` is malformed")?;
@@ -273,6 +326,31 @@ mod tests {
         ] {
             let error = format!("{:#}", claims_in(&text).unwrap_err());
             assert!(error.contains(clue), "{error}");
+        }
+    }
+
+    #[test]
+    fn titles_quoted_headers_and_a_spreadsheets_true_dates_are_taken() {
+        let file = format!("{HEADER}\n{}\n", row());
+        let url = format!(
+            "http://a/v1/reaches/r01/history.csv?from={0}&to={0}",
+            "1970-01-01T00:00:05.000Z"
+        );
+        for title in ["Reach r01, January 9, 2027", &url] {
+            assert_eq!(claims_in(&format!("{title}\n{file}")).unwrap(), 1);
+        }
+        assert_eq!(claims_in(&(file.clone() + &file.replace("epoch", "\"epoch\""))).unwrap(), 2);
+        assert!(claims_in(&(file.replace(',', " ") + &file)).is_err());
+        for (time, is_true) in [
+            ("01/02/1970 13:00:05", true),
+            ("2.1.70 13:00", true),
+            ("1/2/1970 1:00:05 PM", true),
+            ("1/2/1970 1:00:05 AM", false),
+            ("01/03/1970 13:00:05", false),
+            ("01/02/1970 13:00:35", false),
+        ] {
+            let file = file.replace("1970-01-01T00:00:05Z", time).replace("5000", "133205000");
+            assert_eq!(claims_in(&file).is_ok(), is_true, "{time}");
         }
     }
 }

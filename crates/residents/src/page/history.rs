@@ -58,8 +58,10 @@ struct History {
     span_ms: u64,
     to_epoch: Epoch,
     readings: Vec<OutcomeJson>,
-    /// Epochs without a reading. Not saying why keeps `unknown` out of caches.
+    /// Epochs that were missed.
     gaps: Vec<Epoch>,
+    /// Epochs whose outcomes this relay lacks.
+    unknown: Vec<Epoch>,
 }
 
 pub async fn thinned(
@@ -79,28 +81,45 @@ pub fn version(archive: &Archive) -> (u64, Epoch) {
 
 fn history(archive: &Archive, span_ms: u64) -> History {
     let epochs = recent_epochs(archive, span_ms);
-    let mut history = History { span_ms, to_epoch: *epochs.end(), readings: vec![], gaps: vec![] };
+    let mut history = History {
+        span_ms,
+        to_epoch: *epochs.end(),
+        readings: vec![],
+        gaps: vec![],
+        unknown: vec![],
+    };
     let stretch_epochs = epochs.clone().count().div_ceil(MAX_POINTS) as u64;
     for stretch in chunks(epochs, stretch_epochs) {
         let outcomes: Vec<_> = stretch.clone().zip(archive.outcomes(stretch)).collect();
-        let (highest, gap) = thin(&outcomes);
-        history.readings.extend(highest.map(|(epoch, outcome)| archive.json(epoch, outcome)));
-        history.gaps.extend(gap);
+        let Thinned { highest, missed, unknown } = thin(&outcomes);
+        history.readings.extend(highest.map(|(epoch, it)| archive.json(epoch, Some(it))));
+        history.gaps.extend(missed);
+        history.unknown.extend(unknown);
     }
     history
 }
 
-type Entry = (Epoch, Option<Outcome>);
+/// The highest reading of a stretch, and its first epoch of each other kind.
+#[derive(Debug, Default, PartialEq)]
+struct Thinned {
+    highest: Option<(Epoch, Outcome)>,
+    missed: Option<Epoch>,
+    unknown: Option<Epoch>,
+}
 
-/// The highest reading of a stretch, and its first epoch without one.
-fn thin(stretch: &[Entry]) -> (Option<Entry>, Option<Epoch>) {
-    let level_mm = |(_, outcome): &&Entry| match outcome {
-        Some(Outcome::Signed { level_mm, .. }) => Some(*level_mm),
-        _ => None,
-    };
-    let highest = stretch.iter().filter(|entry| level_mm(entry).is_some()).max_by_key(level_mm);
-    let gap = stretch.iter().find(|entry| level_mm(entry).is_none());
-    (highest.copied(), gap.map(|&(epoch, _)| epoch))
+fn thin(stretch: &[(Epoch, Option<Outcome>)]) -> Thinned {
+    let mut thinned = Thinned::default();
+    for &(epoch, outcome) in stretch.iter().rev() {
+        match outcome {
+            Some(signed @ Outcome::Signed { level_mm, .. }) => {
+                thinned.highest.take_if(|(_, it)| it.level_mm() < Some(level_mm));
+                thinned.highest.get_or_insert((epoch, signed));
+            }
+            Some(Outcome::Missed) => thinned.missed = Some(epoch),
+            None => thinned.unknown = Some(epoch),
+        }
+    }
+    thinned
 }
 
 fn chunks(epochs: RangeInclusive<Epoch>, size: u64) -> impl Iterator<Item = RangeInclusive<Epoch>> {
@@ -149,9 +168,14 @@ mod tests {
         let signature = Signature::from_bytes(&[0; 64]);
         let signed = |level_mm| Some(Outcome::Signed { level_mm, signature });
         let stretch = [(1, signed(5)), (2, signed(9)), (3, Some(Outcome::Missed)), (4, signed(7))];
-        assert_eq!(thin(&stretch), (Some((2, signed(9))), Some(3)));
-        assert_eq!(thin(&stretch[..1]), (Some((1, signed(5))), None));
-        assert_eq!(thin(&[(5, None)]), (None, Some(5)));
+        let thinned = |epoch, outcome: Option<_>, missed, unknown| Thinned {
+            highest: outcome.map(|it| (epoch, it)),
+            missed,
+            unknown,
+        };
+        assert_eq!(thin(&stretch), thinned(2, signed(9), Some(3), None));
+        assert_eq!(thin(&stretch[..1]), thinned(1, signed(5), None, None));
+        assert_eq!(thin(&[stretch[2], (5, None)]), thinned(0, None, Some(3), Some(5)));
     }
 
     #[test]

@@ -1,0 +1,92 @@
+"""Asking the sources for proof that epochs have no reading."""
+
+import contextlib
+from collections.abc import Iterable
+from functools import cached_property
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+from .asking import Sources, Unavailable
+from .proofs import Voucher, check_missed, check_page, check_voucher
+from .source import Deadline, Source
+
+LAST_EPOCH = 2**63 - 1
+PAGES_BYTES = 80_000
+PROOFS_AT_ONCE = 64
+# A reach signs again within so many epochs of the date of its recovery.
+RESUMPTION_EPOCHS = 24
+
+
+class Absences:
+    """Remembers what it has been shown, and so is made anew for each question."""
+
+    def __init__(self, reach: str, key: Ed25519PublicKey, sources: Sources) -> None:
+        self._reach, self._key, self._sources = reach, key, sources
+        self.first_epoch = 0
+        self._missed: set[int] = set()
+        self._undecided: set[int] = set()
+
+    def first_unproved(self, epochs: Iterable[int], waits_for_undecided: bool) -> int | None:
+        """The first of these that may have a reading."""
+        for epoch in epochs:
+            if not self._is_shown(epoch):
+                self._ask_about(epoch)
+            if not self._is_shown(epoch) or (waits_for_undecided and epoch in self._undecided):
+                return epoch
+        return None
+
+    def tick_ms(self, epoch: int) -> int | None:
+        return self._voucher and epoch * self._voucher.period_ms + self._voucher.phase_ms
+
+    def left_by_a_recovery(self) -> range:
+        """A recovery leaves epochs undecided, and the page that says so takes minutes.
+
+        These are the epochs from the last page to just after a recovery, if every source has
+        caught up. One that none of them knows will stay so.
+        """
+
+        def ask(source: Source, deadline: Deadline) -> range:
+            voucher, first = self._voucher_of(source, deadline), 0
+            if not (voucher.was_recovered and source.json("status", deadline)["caught_up"]):
+                return range(0)
+            # A young reach has no page.
+            with contextlib.suppress(OSError):
+                newest = source.json("pages/latest", deadline)
+                first = check_page(self._reach, self._key, newest).epochs.stop
+            # It refuses this while it is cut off.
+            source.json("roster", deadline)
+            return range(first, voucher.from_epoch + RESUMPTION_EPOCHS)
+
+        with contextlib.suppress(Unavailable):
+            if len(spans := self._sources.ask(ask)) == len(self._sources):
+                return range(max(it.start for it in spans), min(it.stop for it in spans))
+        return range(0)
+
+    @cached_property
+    def _voucher(self) -> Voucher | None:
+        with contextlib.suppress(Unavailable):
+            return self._sources.ask(self._voucher_of, lambda: True)[0]
+        return None
+
+    def _voucher_of(self, source: Source, deadline: Deadline) -> Voucher:
+        return check_voucher(self._reach, self._key, source.json("voucher", deadline))
+
+    def _is_shown(self, epoch: int) -> bool:
+        return epoch < self.first_epoch or epoch in self._missed or epoch in self._undecided
+
+    def _ask_about(self, epoch: int) -> None:
+        def ask(source: Source, deadline: Deadline) -> None:
+            for signed in source.json(f"pages?from={epoch}&to={LAST_EPOCH}", deadline, PAGES_BYTES):
+                page = check_page(self._reach, self._key, signed)
+                self._missed.update(page.missed)
+                self._undecided.update(page.undecided)
+                if page.is_the_first:
+                    self.first_epoch = page.epochs.start
+            if not self._is_shown(epoch):
+                voucher = self._voucher_of(source, deadline)
+                leaf = f"proofs/missed?from={epoch}&to={epoch + PROOFS_AT_ONCE - 1}"
+                for proof in source.json(leaf, deadline)[:PROOFS_AT_ONCE]:
+                    self._missed.update(check_missed(voucher, proof))
+
+        with contextlib.suppress(Unavailable):
+            self._sources.ask(ask, lambda: self._is_shown(epoch))

@@ -1,0 +1,109 @@
+"""What proves that an epoch has no reading: a signed page, or until then the witnesses' votes."""
+
+import base64
+import hashlib
+import io
+import json
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+from .reading import Forgery
+
+Json = Mapping[str, Any]
+# As the protocol encodes them.
+MISSED, NO_LEVEL, PRECOMMIT = 0, b"\0", b"\1"
+
+
+class Page(NamedTuple):
+    epochs: range
+    is_the_first: bool
+    missed: list[int]
+    undecided: list[int]
+
+
+class Voucher(NamedTuple):
+    generation: int
+    from_epoch: int
+    period_ms: int
+    phase_ms: int
+    roster: bytes
+    witnesses: list[Ed25519PublicKey]
+    was_recovered: bool
+
+
+def check_page(reach: str, key: Ed25519PublicKey, signed: Json) -> Page:
+    page = signed["page"]
+    first, last, previous = page["first_epoch"], page["last_epoch"], page["previous"]
+    missed, undecided = page.get("missed", []), page.get("undecided", [])
+    lines = [f"first_epoch {first:d}", f"last_epoch {last:d}", f"previous {previous}"]
+    lines += [f"missed {it:d}" for it in missed] + [f"undecided {it:d}" for it in undecided]
+    lines += [f"{it} {page[it]}" for it in ("readings", "opinions")]
+    for it in page["stations"]:
+        marks = ("off_mm", "unheard_percent", "flat", "equivocated")
+        score = " ".join(f"{mark} {json.dumps(it[mark])}" for mark in marks)
+        lines.append(f"station {it['name']} {it['key']} {it['verdict']} {score}")
+    _check("page", reach, key, lines, signed)
+    return Page(range(first, last + 1), previous == "0" * 64, missed, undecided)
+
+
+def check_voucher(reach: str, key: Ed25519PublicKey, signed: Json) -> Voucher:
+    numbers = {it: signed[it] for it in ("generation", "from_epoch", "period_ms", "phase_ms")}
+    lines = [f"{name} {it:d}" for name, it in numbers.items()]
+    lines += [f"{it} {signed[it]}" for it in ("charter", "roster")]
+    for role, members in [("station", signed["stations"]), ("witness", signed["witnesses"])]:
+        lines += [f"{role} {it['name']} {it['key']}" for it in members]
+    _check("voucher", reach, key, lines, signed)
+    roster, text = bytes.fromhex(signed["roster"]), signed.get("roster_text", "").encode()
+    keys = [bytes.fromhex(it["key"]) for it in signed["witnesses"]]
+    return Voucher(
+        **numbers,
+        roster=roster,
+        witnesses=list(map(Ed25519PublicKey.from_public_bytes, keys)),
+        was_recovered=hashlib.sha256(text).digest() == roster and b"\nrecovery " in text,
+    )
+
+
+def check_missed(voucher: Voucher, proof: str) -> range:
+    """The epochs that a quorum of that roster's witnesses has settled as missed, if any."""
+    encoded = io.BytesIO(base64.b64decode(proof))
+    first, last, _round, generation = (_number(encoded) for _ in range(4))
+    if generation != voucher.generation or first < voucher.from_epoch:
+        return range(0)
+    ballot = encoded.getvalue()[: encoded.tell()]
+    value = hashlib.sha256(_text("basin digest v2") + _text("epochs") + NO_LEVEL).digest()
+    vote = b"basin statement v2\n" + _text("witness's vote") + voucher.roster + PRECOMMIT
+    verdict, count, seats = _number(encoded), _number(encoded), len(voucher.witnesses)
+    votes = {encoded.read(1)[0]: encoded.read(64) for _ in range(count)}
+    try:
+        for seat, signature in votes.items():
+            voucher.witnesses[seat].verify(signature, vote + ballot + value)
+    except (IndexError, InvalidSignature):
+        # Witnesses take some signatures that this library refuses, so the source may be honest.
+        return range(0)
+    is_settled = verdict == MISSED and len(votes) > (seats + (seats - 1) // 3) // 2
+    return range(first, last + 1) if is_settled else range(0)
+
+
+def _check(kind: str, reach: str, key: Ed25519PublicKey, lines: list[str], signed: Json) -> None:
+    forgery = Forgery(f"not a {kind} that {reach} signed with this key")
+    # A field that holds further lines would hide those, and leave the text the same.
+    if any("\n" in it for it in lines):
+        raise forgery
+    text = "\n".join([f"basin {kind} v1", f"reach {reach}", *lines, ""])
+    try:
+        key.verify(base64.b64decode(signed["signature"]), text.encode())
+    except InvalidSignature as error:
+        raise forgery from error
+
+
+def _number(encoded: io.BytesIO) -> int:
+    """Seven bits a byte, the lowest first."""
+    byte = encoded.read(1)[0]
+    return byte if byte < 128 else byte - 128 + 128 * _number(encoded)
+
+
+def _text(text: str) -> bytes:
+    return bytes([len(text)]) + text.encode()
