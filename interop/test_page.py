@@ -555,6 +555,9 @@ def test_a_large_basin_is_shown_in_areas_and_no_poll_covers_it_all(browser, node
         expect(page.locator(".area h2")).to_have_text(
             ["Upper Valley River: Mill Bridge", "Reach r01 to Reach r22", "Reach r23 to Reach r42"]
         )
+        is_saved = "navigator.serviceWorker.getRegistration()"
+        is_saved += ".then(it => it?.active && caches.match('/')).then(Boolean)"
+        wait_for("the page to save itself", lambda: page.evaluate(is_saved))
         assert axe_violations(page, node_modules) == []
         assert [it["reach"] for it in json.loads(get(basin.url("/overview.json")))] == ["r07"]
         gauge.registers = [MAJOR_FLOOD_MM]
@@ -573,5 +576,8 @@ def test_a_large_basin_is_shown_in_areas_and_no_poll_covers_it_all(browser, node
             page.locator("header a").click()
         assert [it["reach"] for it in poll.value.json()] == [f"r{n}" for n in range(23, 43)]
         expect(page.locator("#r42 .check")).to_contain_text("Signature checked")
+        basin.kill("relay1")
+        page.goto(basin.url("/"))
+        expect(page.locator(".area h2")).to_have_count(3)
         page.close()
         assert problems == []

@@ -129,6 +129,9 @@ class Reach:
             raise error
         return frame
 
+    def _absences(self) -> Absences:
+        return Absences(self.name, self._key, self._sources)
+
     def _between(self, first: int, end: int) -> Iterator[Reading]:
         """Every reading of these epochs, however long the sources take to learn them."""
         dispute, warned_at = Deadline(DISPUTE_S), None

@@ -248,3 +248,45 @@ impl Connection {
         self.progress.end_with(response)
     }
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_cache_may_leave_a_download_unread_for_minutes() {
+        for (header, timeout) in [("Via", CACHE_STALL_TIMEOUT), ("Host", STALL_TIMEOUT)] {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let (socket, address) = listener.accept().await.unwrap();
+            let (twin, limits) = (SockRef::from(&socket).try_clone().unwrap(), Limits::LOCAL);
+            let router = Router::new().fallback(async || crate::in_parts(["a"].into_iter()));
+            let connection = Connection {
+                ticket: Ticket {
+                    origin: Origin::of(address.ip()),
+                    since: Instant::now(),
+                    number: 0,
+                },
+                offered: watch::channel(Offer {
+                    router,
+                    limits,
+                    memory: AnswerMemory::new(limits),
+                })
+                .1,
+                pacer: None,
+                places: Mutex::new(Places::new(limits)).into(),
+                threads: Threads::start(0).unwrap().0,
+                progress: Progress::default(),
+            };
+            tokio::spawn(Arc::new(connection).serve(socket));
+            client
+                .write_all(format!("GET / HTTP/1.1\r\n{header}: a\r\n\r\n").as_bytes())
+                .await
+                .unwrap();
+            client.read_u8().await.unwrap();
+            assert_eq!(twin.tcp_user_timeout().unwrap(), Some(timeout));
+        }
+    }
+}

@@ -75,4 +75,25 @@ mod tests {
         // No name server is asked for a name with a zero in it.
         assert_eq!(bind("w\0:7000", Ok).unwrap().is_ipv6(), has_both());
     }
+
+    /// It runs itself again, in a network namespace that has the setting.
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn such_a_name_is_bound_for_ipv4_where_a_socket_takes_only_one_version() {
+        const SETTING: &str = "/proc/sys/net/ipv6/bindv6only";
+        if std::fs::read_to_string(SETTING).ok().is_none_or(|it| it.trim() == "1") {
+            return assert!(bind("w\0:7000", Ok).unwrap().is_ipv4());
+        }
+        let passes_inside = |command: &[&str]| {
+            let script = format!("echo 1 >{SETTING}; exec \"$@\"");
+            let mut unshare = std::process::Command::new("unshare");
+            unshare.args(["--map-root-user", "--net", "sh", "-ec", &script, "-"]).args(command);
+            unshare.output().is_ok_and(|it| it.status.success())
+        };
+        if !passes_inside(&["true"]) {
+            return eprintln!("skipped: it cannot make a network namespace");
+        }
+        let program = std::env::current_exe().unwrap();
+        assert!(passes_inside(&[program.to_str().unwrap(), "only_one_version"]));
+    }
 }

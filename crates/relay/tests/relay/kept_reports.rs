@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use basin_archive::{Finding, Keyed, ReportFiles};
 use basin_protocol::roster::Change;
 use basin_reading::{Epoch, Member, Schedule};
-use basin_relay::ReportRetention;
+use basin_relay::{Relay, ReportRetention};
 use basin_residents::Place;
 use futures_util::future::join_all;
 
@@ -276,4 +276,19 @@ async fn a_relay_that_is_starting_gives_no_reports_without_their_voucher() {
     rig.witnesses[0].archive.publish_voucher(voucher);
     eventually("it gives them", async || statuses().await == [200; 2]).await;
     assert!(served(&relay, epoch).await.unwrap().voucher.is_some());
+}
+
+#[tokio::test]
+async fn reports_that_came_late_while_a_relay_was_stopped_are_fetched() {
+    let mut rig = Rig::new(Group::unhurried(), 9);
+    let (epoch, stopped) =
+        (rig.first_epoch, Relay::open(&rig.config).unwrap().archives().remove(0));
+    stopped.record(&[rig.group.reading(epoch)]).unwrap();
+    stopped.record_reports(epoch, &reports(&rig, epoch, 1..=20, 1000)).unwrap();
+    drop(stopped);
+    rig.witnesses[0].archive.publish_reports(epoch, &reports(&rig, epoch, 1..=30, 1000));
+    rig.start(0..1);
+    let relay = rig.relay();
+    relay.archive.publish_voucher(rig.group.vouch_for(rig.rosters.charter()));
+    until_holding(&relay, epoch, 30).await;
 }

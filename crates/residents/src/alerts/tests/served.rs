@@ -244,3 +244,13 @@ fn an_epoch_that_is_lacking_repeats_no_warning_while_that_stands_at_every_peer()
     }
     assert_eq!(consumer.sent_minutes(), [10, 23]);
 }
+
+/// A missed epoch proves that it is ten minutes later than the wall clock shows.
+#[tokio::test]
+async fn a_slow_wall_clock_shows_no_old_level_as_current() {
+    let relay = Relay::new();
+    let (now, residents) = (relay.archive.open_epoch(), relay.open(EXAMPLE, "a:1").unwrap());
+    relay.archive.record(&[(now, signed(CALM_MM)), (now + 10, Outcome::Missed)]).unwrap();
+    assert!(get(&residents, "/", 200).await.contains("OUT OF DATE"));
+    assert!(get(&residents, "/summary.html", 200).await.contains("is not known just now"));
+}
