@@ -17,7 +17,7 @@ use tokio::sync::watch;
 
 use crate::metrics::Sample;
 use crate::present::Rounds;
-use crate::reports::Reports;
+use crate::reports::{ReportFiles, Reports};
 use crate::retention::Retention;
 use crate::rosters::Chain;
 use crate::scrub::ReadingBack;
@@ -459,12 +459,21 @@ impl Archive {
         OutcomeJson { bound_mm, ..OutcomeJson::new(self.reach(), self.schedule(), epoch, outcome) }
     }
 
-    /// After a sync has failed, makes durable all that it seems to hold, as a start does.
-    pub fn write_again(&self) -> Result<(), StoreError> {
-        self.0.store.write_again().and_then(|()| self.0.missed.write_again())
+    /// After a write has failed: reads the directory anew, and makes durable what it holds, as a start does.
+    /// It may have been emptied meanwhile, or replaced with an older copy.
+    pub fn reopen(&self) -> Result<(), StoreError> {
+        let _recording = lock(&self.0.recording);
+        let reopened = self.0.store.reopen().and_then(|()| self.0.pages.reopen());
+        *lock(&self.0.reading_back) = ReadingBack::Never;
+        self.0.standing.doubt_the_history();
+        self.signal_change();
+        reopened.and_then(|()| self.0.missed.write_again())?;
+        // Reports never stop the readings. Whoever saves them warns if that fails.
+        self.report_files().map(ReportFiles::reopen);
+        Ok(())
     }
 
-    pub(crate) fn dir(&self) -> &Path {
+    pub fn dir(&self) -> &Path {
         &self.0.dir
     }
 

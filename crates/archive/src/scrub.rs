@@ -15,11 +15,13 @@ use crate::{Archive, lock};
 const READ_BACK_LASTS: Duration = Duration::from_secs(6 * 3600);
 
 /// The last reading of the whole history.
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub(crate) enum ReadingBack {
     #[default]
     Never,
-    UnderWay,
+    UnderWay {
+        since: Instant,
+    },
     Done {
         occasion: u64,
         at: Instant,
@@ -33,7 +35,7 @@ impl Archive {
         static TURN: Mutex<()> = Mutex::new(());
         let (mut state, archive) = (lock(self.reading_back()), self.clone());
         match *state {
-            ReadingBack::UnderWay => return false,
+            ReadingBack::UnderWay { .. } => return false,
             ReadingBack::Done { occasion: last, at }
                 if last == occasion && at.elapsed() < READ_BACK_LASTS =>
             {
@@ -41,15 +43,20 @@ impl Archive {
             }
             _ => {}
         }
+        let since = Instant::now();
         let read = move || {
             let (_turn, mut last) = (lock(&TURN), Some(Epoch::MAX));
             while let Some(newest) = last.and_then(|last| archive.newest(0..=last)) {
                 last = archive.scrub(newest);
             }
-            *lock(archive.reading_back()) = ReadingBack::Done { occasion, at: Instant::now() };
+            // If the archive was reopened meanwhile, these may have been other files.
+            let mut state = lock(archive.reading_back());
+            if *state == (ReadingBack::UnderWay { since }) {
+                *state = ReadingBack::Done { occasion, at: Instant::now() };
+            }
         };
         if thread::Builder::new().name("read-back".into()).spawn(read).is_ok() {
-            *state = ReadingBack::UnderWay;
+            *state = ReadingBack::UnderWay { since };
         }
         false
     }

@@ -41,6 +41,13 @@ pub(crate) struct Standing {
     unopened: Mutex<Vec<Option<ReachId>>>,
 }
 
+impl Standing {
+    /// The server is healthy again once it is seen to hold all its history, as after a start.
+    pub fn doubt_the_history(&self) {
+        self.was_whole.store(false, Relaxed);
+    }
+}
+
 impl Archive {
     /// Why this server cannot vouch for the reach, in words for the public. It replaces the last
     /// fault on its subject.

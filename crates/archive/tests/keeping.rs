@@ -151,3 +151,27 @@ fn the_undecided_pages_of_an_outage_are_read_only_once() {
     assert_eq!(archive.newest_owed(Page::EPOCHS..=last), None);
     assert_eq!(archive.newest_owed(0..=last + 1), Some(last + 1));
 }
+
+#[test]
+fn a_reopened_archive_claims_nothing_that_went_with_its_directory() {
+    let dir = tempfile::tempdir().unwrap();
+    let archive = open(dir.path());
+    archive.record(&Vec::from_iter((0..100).map(reading))).unwrap();
+    archive.record_page(&page_of(0)).unwrap();
+    while !archive.is_read_back(1) {
+        std::thread::yield_now();
+    }
+    let gaps = || (archive.newest_gap(0..=99), archive.newest_unpaged(0..=71));
+    archive.reopen().unwrap();
+    assert_eq!(gaps(), (None, None));
+
+    fs::remove_dir_all(dir.path()).unwrap();
+    archive.reopen().unwrap();
+    assert_eq!(gaps(), (Some(99), Some(71)));
+    assert_eq!(archive.latest().unwrap().epoch, 99);
+    assert!(!archive.is_read_back(1));
+
+    archive.record(&Vec::from_iter((0..100).map(reading))).unwrap();
+    archive.record_page(&page_of(0)).unwrap();
+    assert!(open(dir.path()).can_read_all(0..=71));
+}

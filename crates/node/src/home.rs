@@ -63,14 +63,19 @@ impl Home<'_> {
         self.with_claims(rosters, files::check_claim)
     }
 
+    /// Makes a reach's directories if need be, and marks them as its own.
+    pub(crate) fn claim(&self, rosters: &Rosters) -> Result<()> {
+        self.check_charter(rosters)?;
+        basin_archive::upgrade_format(&self.archive_dir(rosters.charter().reach))?;
+        self.with_claims(rosters, files::claim)
+    }
+
     /// The caller holds the [`Home::lock`].
     pub fn open_archive(&self, rosters: &Rosters) -> Result<Archive> {
         let charter = rosters.charter();
         let (dir, pin_path) =
             (self.archive_dir(charter.reach), keys::pin_path(self.identity, charter.reach));
-        self.check_charter(rosters)?;
-        basin_archive::upgrade_format(&dir)?;
-        self.with_claims(rosters, files::claim)?;
+        self.claim(rosters)?;
         let archive = Archive::open(&dir, charter.reach, charter.schedule)?;
         keys::save_charter_of_pin(&pin_path, charter.scope)?;
         if pin_path.exists()

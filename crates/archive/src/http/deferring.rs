@@ -14,7 +14,8 @@
 //! readings. So a refusal says in `Basin-Holds` how new this relay's are. The cache's last try repeats
 //! the last such header as `Basin-As-New-As`, and a relay that holds less refuses that too.
 //!
-//! A reach that the relay should serve, and could not open, counts as one that is behind.
+//! A reach that the relay should serve, and could not open, counts as one that is behind. No server
+//! says 404 of such a reach, since it cannot tell what there is.
 
 use std::fmt;
 use std::sync::Arc;
@@ -57,7 +58,12 @@ pub async fn defer_if_behind(
 ) -> Response {
     let is_a_caches_alert =
         request.uri().path().starts_with("/alerts/") && is_from_the_cache(request.headers());
+    let unopened = unopened_in(&api, request.uri().path()).filter(|_| !is_a_caches_alert);
     let mut response = answer_or_defer(api, request, next).await;
+    if let (Some(reach), StatusCode::NOT_FOUND) = (unopened, response.status()) {
+        let why = format!("this server cannot open {reach} yet: ask another");
+        return Refusal::unavailable(why).into_response();
+    }
     // nginx would apply this header to the next relay's answer too, and so store nothing.
     if response.status() == StatusCode::FORBIDDEN
         || (response.status() == StatusCode::NOT_FOUND && is_a_caches_alert)
@@ -136,6 +142,13 @@ pub fn with_gaps_if(has_gaps: bool, mut response: Response) -> Response {
 pub fn unopened(api: &Api) -> Vec<Option<ReachId>> {
     let any = api.archives.values().next().filter(|_| api.is_relay());
     any.map_or_else(Vec::new, Archive::unopened_reaches)
+}
+
+/// The reach that the path names, if it may be one that this server should serve, and cannot.
+fn unopened_in(api: &Api, path: &str) -> Option<ReachId> {
+    let reach = path.split('/').find_map(|it| it.parse().ok())?;
+    let any = api.archives.values().next().filter(|_| !api.archives.contains_key(&reach))?;
+    any.unopened_reaches().iter().any(|it| it.is_none_or(|it| it == reach)).then_some(reach)
 }
 
 /// How many of the reaches that are asked about have no archive.

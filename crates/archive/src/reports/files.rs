@@ -75,6 +75,15 @@ impl ReportFiles {
         })
     }
 
+    /// Goes by the files that the directory holds now.
+    pub(crate) fn reopen(&self) -> Result<(), StoreError> {
+        let (_writing, anew) = (lock(&self.writing), Self::open(&self.dir, self.seats)?);
+        let numbers = lock(&anew.numbers).clone();
+        lock(&self.unsynced).retain(|it| numbers.contains(it));
+        *lock(&self.numbers) = numbers;
+        self.vouchers.save_the_lost()
+    }
+
     fn offset(&self, epoch: Epoch) -> u64 {
         epoch % FILE_EPOCHS * (self.seats * ENTRY_BYTES) as u64
     }
@@ -141,7 +150,7 @@ impl ReportFiles {
         Ok(())
     }
 
-    /// A relay stops when it cannot write a reading, so reports must not be what fills its disk.
+    /// A relay serves no reading that it cannot write, so reports must not be what fills its disk.
     fn require_room(&self) -> io::Result<()> {
         let disk = rustix::fs::statvfs(&self.dir)?;
         let reserve_bytes = RESERVE_BYTES.min(disk.f_blocks / 20 * disk.f_frsize);

@@ -47,12 +47,23 @@ impl Vouchers {
     pub fn keep(&self, key: &GroupKey, signed: Arc<SignedVoucher>) -> Result<(), StoreError> {
         let (_writing, from_epoch) = (lock(&self.writing), signed.voucher.from_epoch);
         if self.at(key, from_epoch).is_none_or(|it| signed.voucher.replaces(&it.voucher)) {
-            let path = path(&self.dir, from_epoch, EXTENSION);
-            let json = serde_json::json!(VoucherJson::from(&*signed)).to_string();
-            durable::replace(&path, json.as_bytes(), PUBLIC_MODE).map_err(at(&path))?;
+            self.save(&signed)?;
             lock(self.held(key)).insert(from_epoch, signed);
         }
         Ok(())
+    }
+
+    /// Writes those again whose files are gone.
+    pub fn save_the_lost(&self) -> Result<(), StoreError> {
+        let (_writing, held) = (lock(&self.writing), self.held.get().map(|it| lock(it).clone()));
+        let is_lost = |from_epoch| !path(&self.dir, from_epoch, EXTENSION).exists();
+        held.iter().flatten().filter(|it| is_lost(*it.0)).try_for_each(|it| self.save(it.1))
+    }
+
+    fn save(&self, signed: &SignedVoucher) -> Result<(), StoreError> {
+        let path = path(&self.dir, signed.voucher.from_epoch, EXTENSION);
+        let json = serde_json::json!(VoucherJson::from(signed)).to_string();
+        durable::replace(&path, json.as_bytes(), PUBLIC_MODE).map_err(at(&path))
     }
 
     /// The newest among those dated at or before the epoch.

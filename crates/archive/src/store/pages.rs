@@ -7,10 +7,10 @@
 //! checksum leaves it again and becomes a gap.
 
 use std::collections::BTreeSet;
-use std::io;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
+use std::{io, mem};
 
 use basin_reading::{Epoch, Page, ReachId, SignedPage};
 
@@ -87,6 +87,17 @@ impl Pages {
         let doubts = (VOLUMES_CHECKED_AT_START, LEAST_VOLUME_BYTES);
         let summary = Summary::survey(path, volumes, file_of, doubts, load)?;
         Ok(Self { dir: dir.to_owned(), reach, writer: summary.into(), index: index.into() })
+    }
+
+    /// Goes by what the directory holds now. Only the newest page is kept from before, as after damage.
+    pub(crate) fn reopen(&self) -> Result<(), StoreError> {
+        let (mut summary, anew) = (lock(&self.writer), Self::open(&self.dir, self.reach)?);
+        let (mut index, found) = (lock(&self.index), mem::take(&mut *lock(&anew.index)));
+        let newest = found.newest.into_iter().chain(index.newest.take());
+        index.newest = newest.max_by_key(|it| it.page.last_epoch);
+        index.covered = found.covered;
+        mem::swap(&mut *summary, &mut lock(&anew.writer));
+        Ok(())
     }
 
     /// Returns once the page is durable. Repeating a page writes nothing. A page that cannot be

@@ -48,10 +48,6 @@ impl Summary {
         Ok(summary)
     }
 
-    pub fn contains(&self, number: u64) -> bool {
-        self.full.contains(number)
-    }
-
     /// Drops the files in which damage has been found, so that the next start does not trust them again.
     pub fn retain(&mut self, is_full: impl Fn(u64) -> bool) {
         let damaged = Vec::from_iter(self.full.iter().flatten().filter(|it| !is_full(*it)));

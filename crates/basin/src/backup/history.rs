@@ -162,8 +162,9 @@ fn reaches_with_keys_in(dir: &Path) -> Result<Vec<ReachId>> {
 pub fn restore(reader: Reader, first: Reach, config: &Path) -> Result<()> {
     block_on(Programs::of(config).check_is_this_one())?;
     let config = WitnessConfig::load(config)?;
-    let (home, served, mut restored) =
-        (config.home(), Charters::sound(&config.charters)?, Vec::new());
+    let (home, mut charters, mut restored) = (config.home(), Charters::default(), Vec::new());
+    let served = charters.open_new(&config.charters, |_, rosters| Ok(rosters));
+    charters.require_one()?;
     ensure!(
         home.identity.exists(),
         "put the witness's identity at {} first",
@@ -193,6 +194,11 @@ pub fn restore(reader: Reader, first: Reach, config: &Path) -> Result<()> {
     run_program(chown.args(beside.filter(|it| it.exists())))?;
     let tallies =
         outcome.context("the restore is not complete, though all that it has added is genuine")?;
+    let faults = Vec::from_iter(charters.faults.into_iter().map(|(_, why)| why)).join("\n");
+    ensure!(
+        faults.is_empty() || restored.len() == tallies.len(),
+        "the restore is not complete. Mend the charter, and restore again: {faults}"
+    );
     ensure!(!restored.is_empty(), "{} serves none of the backup's reaches", home.name);
     if let Err(lack) = require_whole(tallies) {
         note(format_args!("warning: {lack}"));
@@ -207,7 +213,10 @@ fn open_archive(
     key: &GroupKey,
 ) -> Result<Option<Archive>> {
     let Some(rosters) = served.iter().find(|it| it.charter().reach == reach.id) else {
-        note(format_args!("{}: not restored, since {} does not serve it", reach.id, home.name));
+        note(format_args!(
+            "{}: not restored, since {} has no usable charter of it",
+            reach.id, home.name
+        ));
         return Ok(None);
     };
     let is_its_own =

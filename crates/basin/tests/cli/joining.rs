@@ -253,6 +253,10 @@ fn restore_a_witness(sites @ Sites { rig, .. }: &Sites) {
     WITNESSES.iter().for_each(|it| sites.kill(it));
     succeeded(rig.shell("mv w1/identity.key .; rm -r w1; mkdir w1; mv identity.key w1"));
     rig.ok(&format!("{} --no-start", sites.joining("desk", "w1")));
+    let charter = rig.read("w1/r02.toml");
+    rig.write("w1/r02.toml", "torn");
+    rig.refuses("backup restore w1.backup w1/config.toml", &["not complete", "r02.toml"]);
+    rig.write("w1/r02.toml", &charter);
     rig.ok("backup restore w1.backup w1/config.toml");
     sites.join(&["w1"]);
     assert_eq!(sites.get("w1", &old)["signature"], reading["signature"]);

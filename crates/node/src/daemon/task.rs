@@ -94,10 +94,13 @@ impl<'a> ReachTask<'a> {
         }
         if self.retry_at.is_none_or(|at| at <= Instant::now()) {
             let opening = self.node.plan.opening(&self.served, Arc::clone(&self.node.identity));
-            let has_failed = self.retry_at.is_some();
+            let super::Plan { name, identity, data_dir, .. } = self.node.plan;
+            let after_a_failure =
+                self.retry_at.map(|_| (name.clone(), identity.clone(), data_dir.clone()));
             self.opened = Some(on_a_disk_thread(&self.served.ringer, move || {
-                if has_failed {
-                    opening.archive.write_again()?;
+                if let Some((name, identity, data_dir)) = &after_a_failure {
+                    crate::Home { name, identity, data_dir }.claim(&opening.rosters)?;
+                    opening.archive.reopen()?;
                 }
                 opening.open()
             })?);
@@ -118,8 +121,7 @@ impl<'a> ReachTask<'a> {
         if self.parts.is_none() || failed.len() == plan.upkeep.reaches().len() && !awaits_room {
             return Err(why);
         }
-        let warning =
-            format!("{} has stopped here, and keeps trying to start: {why:#}", archive.reach());
+        let warning = stopped_warning(&self.served, &why);
         if is_news {
             error!("{warning}");
         }
@@ -193,6 +195,10 @@ impl<'a> ReachTask<'a> {
         }
         Ok((!driver.reach.has_departed()).then_some(needs))
     }
+}
+
+pub fn stopped_warning(served: &Served, why: &anyhow::Error) -> String {
+    format!("{} has stopped here, and keeps trying to start: {why:#}", served.archive.reach())
 }
 
 fn is_a_full_disk(why: &anyhow::Error) -> bool {

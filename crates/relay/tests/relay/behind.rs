@@ -65,6 +65,9 @@ async fn a_relay_that_cannot_open_a_reach_sends_the_cache_on_for_all_that_covers
         assert_eq!(answer.contains("cache-control"), status == "200", "{answer}");
     }
     assert!(health_of(&relay).await.contains("r08 cannot be opened"));
+    for (path, status) in [("/v1/reaches/r08/epochs/1", 503), ("/v1/reaches/r09/epochs/1", 404)] {
+        assert_eq!(client().get(&relay.http, path).await.unwrap().status, status);
+    }
 }
 
 #[tokio::test]
