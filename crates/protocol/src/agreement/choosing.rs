@@ -250,9 +250,9 @@ impl Choosing {
             level_of(&merged)
         });
         let has_time = at.now.unix_ms < instance.overtime_ends_ms();
-        let wanted = level.as_ref().filter(|_| has_time).map(wanted).unwrap_or_default();
-        self.gathering.give_overtime(wanted);
-        self.is_in_overtime = !wanted.is_empty();
+        let wanted = level.as_ref().map(wanted).unwrap_or_default();
+        self.gathering.given_overtime.note(wanted, has_time);
+        self.is_in_overtime = has_time && !wanted.is_empty();
         let level = level.filter(|_| !self.is_in_overtime);
         (self.has_bid, self.lacks_a_level) = (level.is_some(), level.is_none());
         if let Some((level_mm, reports)) = level {

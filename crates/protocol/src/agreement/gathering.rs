@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use basin_reading::{NodeKey, Signature};
 
 use super::last_call::LastCall;
+use super::overtime::GivenOvertime;
 use super::statistic::is_in_doubt;
 use super::tick::HeldStations;
 use super::{Begun, Instance, Report, ReportList, Reports, authors_of};
@@ -38,7 +39,7 @@ pub struct Gathering {
     last_call: LastCall,
     /// The stations that it would wait for past the last call, and those that it has (A3).
     owed_overtime: Seats,
-    given_overtime: Seats,
+    pub(super) given_overtime: GivenOvertime,
 }
 
 impl Gathering {
@@ -55,7 +56,7 @@ impl Gathering {
             held: HeldStations::default(),
             last_call: LastCall::default(),
             owed_overtime: Seats::default(),
-            given_overtime: Seats::default(),
+            given_overtime: GivenOvertime::default(),
         }
     }
 
@@ -73,14 +74,6 @@ impl Gathering {
             true => late.without(late.without(self.owed_overtime)),
             false => Seats::default(),
         }
-    }
-
-    pub(super) fn give_overtime(&mut self, stations: Seats) {
-        self.given_overtime = self.given_overtime.with(stations);
-    }
-
-    pub(super) fn given_overtime(&self) -> Seats {
-        self.given_overtime
     }
 
     /// R3: the same epoch under a roster that has just come. A station reports only once, so a witness
