@@ -13,4 +13,4 @@ The prevote does not wait for that write, which shares the lock's sync.
 **Tests.** `c6_a_long_cut_between_the_witnesses_does_not_use_up_the_wait_for_an_open_epoch`, `c6_a_witness_still_waits_for_that_epoch_after_a_restart`.
 
 **Cost.** One small saved value, `prevoted`, which older programs ignore. After an outage that began in mid-vote, new readings wait until that epoch has its outcome.
-A crash within Δ of a prevote can still forget it. An epoch whose votes alone are lost for five more epochs is [still published late](wrong-answers-that-stay.md).
+A crash within Δ of a prevote can still forget it. An epoch whose votes alone are lost for five more epochs is [still published late](trials-on-the-agreement.md).

@@ -32,7 +32,7 @@ The argument needs the two to stay silent until the deadline. It does not excuse
 
 **2. A steep flood.** Sixteen reports are all honest, or all lies but the lowest two, or all but the highest two. With those pairs over twice the tolerance apart, no level is near both. That is sound.
 But the first run has 14 faults and the others 28. So Basin breaks the brief's promise within its bounds, to keep a bound of its own far outside them. `tolerance_mm = "off"` makes the opposite choice.
-Since a wrong level is worse than none, the default is right, but it is chosen. Between one and two tolerances even the conflict is absent.
+Since a wrong level is worse than none, the default is right, but it is chosen. Between one and two tolerances that conflict is absent, but [a later trial](trials-on-the-agreement.md) found another.
 
 **3. Two readings.** Three witnesses, 14 liars and two honest stations cannot tell that they are not a healthy reach with one dead witness and 14 silent liars. So they must sign.
 Let A and B lie, and put C with one honest pair and D with another. Both sides sign. It takes seven witnesses to bear two liars.

@@ -17,7 +17,7 @@ Nor can the rule take the smaller camp, which may be 8 liars beside 8 dead stati
 Between once and twice a level in the middle would do, but it would not be the median, and so could be wrong where honest reports outnumber the lies. That miss is a choice.
 
 **Order, for an epoch that stays open.** Liars may hold its signature, or there may be none. If the honest ever go on, the liars publish it afterwards. If they never do, the reach is dead. Only the length of the wait is a choice.
-A witness that restarts forgets its prevotes, though not its proposals. To save them would put a sync before every prevote, and was not tried.
+An outage or a restart [no longer ends that wait](bug-501-an-outage-used-up-the-wait.md).
 
 **Two readings, beside two lying witnesses.** A, B and C must sign while D is dead, and A, B and D while C is. If A and B lie and the honest are cut apart, both happen at once.
 
@@ -32,14 +32,12 @@ To say `missed` only on every witness's word would mend the snapshots and two li
 
 ## These could be mended, at a price that was not paid
 
-**A short stall of the only honest witness** gives two readings: 0.4 s is enough on real processes. A station could wait for a word from each witness whose prevote the proposal lacks.
-That wait must end 16Δ before the deadline, or one dead witness and 14 spoilers make the epoch late. Three liars choose when to propose, so they would wait for a stall in the epoch's second half.
-One liar could also hold every epoch until then, and have the honest signers struck for it (S7). The rule needs two new messages. It was drafted, but never compiled or run.
+**A short stall of the only honest witness** gives two readings: 0.4 s is enough on real processes. A wait for its answer [was tried](trials-on-the-agreement.md). It narrows the liars' choice of moments, and lets one witness slow every epoch.
 
-**A refusal under former witnesses' keys ends C6's wait,** so their thief can put a late epoch out of order. A station that they have misled refuses that epoch for good, so the wait must end some time. Ending it only after five epochs was not tried. It has no test.
+**A refusal under former witnesses' keys ends C6's wait** after [two epochs](bug-502-a-retired-rival-ended-the-wait.md), so their thief can put a later one out of order. A station that they have misled refuses that epoch for good, so the wait must end some time.
 
 **Three lying witnesses leave reports out.** Agreement among the stations mends it, and was measured at 84 late epochs in 8,000, against 2.
-A smaller rule would have the honest witness show the stations what was left out. It lets one lying witness hold a true permit for 10 s beside one slow station, and the wrong level still reaches the history. It was not built.
+To have the honest witness show the stations what was left out [was tried](trials-on-the-agreement.md), and let one lying witness make every epoch late.
 
 **A dam that starts and hears only a thief of former witnesses' keys** takes an old level for good. The group key could sign the dam's nonce once at each start. That is a new kind of signing, which anybody could ask for, and was not built.
 
