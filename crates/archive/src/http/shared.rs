@@ -110,6 +110,7 @@ impl SharedAnswers {
 }
 
 /// Lets a handler share its answer with all other clients.
+#[derive(Clone)]
 pub struct Sharing {
     answers: SharedAnswers,
     takes_gzip: bool,

@@ -262,6 +262,22 @@ async fn a_days_reports_and_vouchers_outlast_the_absence_of_every_relay() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the witness has dropped them")]
+async fn known_issue_reports_outlast_an_absence_of_every_relay_for_over_a_day() {
+    let mut rig = by_the_minute(14);
+    let (old, now, witness) = (rig.first_epoch, rig.group.now(), rig.witnesses[0].archive.clone());
+    witness.keep_spare_reports(30);
+    rig.start(0..1);
+    witness.record_reports(old, &doubtful(&rig, old)).unwrap();
+    witness.record(&[rig.group.reading(now)]).unwrap();
+    witness.publish_reports(now, &doubtful(&rig, now));
+    let spans = || witness.report_files().unwrap().spans();
+    eventually("it saves the new ones", async || spans().contains(&ReportFiles::span_of(now)))
+        .await;
+    assert!(!witness.reports(old).is_empty(), "the witness has dropped them");
+}
+
+#[tokio::test]
 async fn a_relay_that_is_starting_gives_no_reports_without_their_voucher() {
     let mut rig = Rig::new(Group::unhurried(), 0);
     let (epoch, voucher) = (rig.first_epoch, rig.group.vouch_for(rig.rosters.charter()));

@@ -500,6 +500,17 @@ async fn a_crowded_relays_refusal_sends_the_cache_to_the_other() {
 
 #[tokio::test]
 async fn the_public_feed_has_both_floods_though_each_relay_lacks_one_of_their_reaches() {
+    assert_that_the_feed_has_both_floods(true).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "nginx does not list both")]
+async fn known_issue_the_public_feed_has_both_floods_though_the_relays_cannot_reach_each_other() {
+    let ended = timeout(Duration::from_secs(6), assert_that_the_feed_has_both_floods(false)).await;
+    assert!(ended.is_ok() && fs::exists(NGINX).unwrap(), "nginx does not list both");
+}
+
+async fn assert_that_the_feed_has_both_floods(are_in_touch: bool) {
     let mut rig = Rig::new(Group::unhurried(), 0);
     let path = |name: &str| rig.config.pid_file.with_file_name(name);
     let [damaged, settings, dir] = ["r08.toml", "residents.toml", "other"].map(path);
@@ -530,7 +541,8 @@ async fn the_public_feed_has_both_floods_though_each_relay_lacks_one_of_their_re
     tokio::spawn(residents.watch());
 
     rig.config.charters.push(damaged);
-    (rig.config.residents, rig.config.peers) = (Some(settings), vec![other.clone()]);
+    (rig.config.residents, rig.config.peers) =
+        (Some(settings), Vec::from_iter(are_in_touch.then(|| other.clone())));
     let relay = rig.relay();
     let Some(nginx) = Nginx::before_two(&relay.http, &other).await else { return };
     let text = async |server: &str, path: &str| {

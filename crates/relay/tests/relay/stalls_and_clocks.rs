@@ -75,3 +75,20 @@ async fn follows_slower_servers(count: usize) -> bool {
 async fn p3_without_a_quorum_two_servers_set_a_fast_clock_back_but_one_cannot() {
     assert_eq!(tokio::join!(follows_slower_servers(2), follows_slower_servers(1)), (true, false));
 }
+
+/// A liar would say the same to a relay whose clock is right, and its warnings would then expire.
+#[tokio::test]
+#[should_panic(expected = "it keeps its fast clock")]
+async fn known_issue_one_honest_server_sets_a_fast_clock_back() {
+    assert!(follows_slower_servers(1).await, "it keeps its fast clock");
+}
+
+#[tokio::test]
+#[should_panic(expected = "its time has run ahead")]
+async fn known_issue_three_fast_clocks_beside_a_dead_witness_move_no_servers_time() {
+    let (rig, panel) = on_the_charter(Group::unhurried()).await;
+    panel.say([later_by(9); 3]);
+    let node = &rig.witnesses[0];
+    eventually("they answer", async || generation_at(&node.member.http).await.is_some()).await;
+    assert_eq!(node.archive.open_epoch(), rig.group.now(), "its time has run ahead");
+}

@@ -109,14 +109,20 @@ async fn list(
     feed: Feed,
 ) -> Result<Response, Refusal> {
     let borrows = is_from_the_cache(&request) && !basin.borrowed.borrow().is_empty();
-    let atom = || {
-        let entries = newest_first(&basin, borrows);
+    let atom = |from_ms| {
+        let mut entries = newest_first(&basin, borrows);
+        entries.retain(|(_, it, _)| it.heading.expires_ms.is_none_or(|ms| from_ms < ms));
         let updated_ms =
             entries.first().map_or_else(now_ms, |(_, newest, _)| newest.heading.sent_ms);
         let listing = Listing { title: &basin.title, feed: &feed, updated_ms, entries };
         Ok(Cache::Polled.on(render("application/atom+xml", &listing)?))
     };
-    sharing.answer(&format!("alerts.atom {borrows}"), basin.alerts_revision(), atom).await
+    let (name, version) = (format!("alerts.atom {borrows}"), basin.alerts_revision());
+    if let Ok(whole) = sharing.clone().answer(&name, version, || atom(0)).await {
+        return Ok(whole);
+    }
+    // Memory is short, and messages that have expired must not keep the others from the public.
+    sharing.answer(&format!("{name} unexpired"), version, || atom(basin.present_ms())).await
 }
 
 /// For a peer that cannot vouch for the reach. After a 404, a cache between them asks the other relay.

@@ -234,7 +234,7 @@ fn this_second() -> u64 {
 }
 
 impl Basin {
-    fn present_ms(&self) -> u64 {
+    pub(crate) fn present_ms(&self) -> u64 {
         let mut archives = self.reaches.values().map(|it| &it.archive);
         archives.find(|it| it.knows_the_time()).map_or_else(now_ms, |it| it.present_ms())
     }

@@ -1,11 +1,13 @@
 //! The files that a relay opens, and what it serves of them.
 
 use std::fs;
+use std::io::{Read, Write};
 use std::time::Duration;
 
 use axum::body::{Body, to_bytes};
 use axum::http::Request;
 use basin_archive::wire::ErrorJson;
+use basin_archive::{Limits, Server, listen};
 use serde_json::json;
 use tower::ServiceExt;
 
@@ -253,4 +255,35 @@ async fn a_slow_wall_clock_shows_no_old_level_as_current() {
     relay.archive.record(&[(now, signed(CALM_MM)), (now + 10, Outcome::Missed)]).unwrap();
     assert!(get(&residents, "/", 200).await.contains("OUT OF DATE"));
     assert!(get(&residents, "/summary.html", 200).await.contains("is not known just now"));
+}
+
+#[test]
+fn a_feed_that_does_not_fit_the_memory_still_gives_the_warning_that_stands() {
+    let (mut relay, config) = (Relay::new(), EXAMPLE.replace("Go to", &"Go! ".repeat(1000)));
+    relay.start_with(Given::default(), &config, 0);
+    for minute in 0..15 {
+        relay.learn(minute..minute + 1, [MAJOR_MM, CALM_MM][minute as usize % 2]);
+        relay.run(minute);
+    }
+    relay.watcher.given.alerts[14].document.heading.expires_ms = Some(u64::MAX);
+    saved::save(&relay.file(), &relay.watcher.given).unwrap();
+    let (limits, listener) =
+        (Limits { memory_bytes: 240_000, ..Limits::LOCAL }, listen("127.0.0.1:0").unwrap());
+    let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let routes = relay.open(&config, "a:1").unwrap().routes();
+    let _server = Server::new([], limits).routes(routes).spawn(listener).unwrap();
+    client.write_all(b"GET /alerts.atom HTTP/1.0\r\n\r\n").unwrap();
+    let mut feed = String::new();
+    client.read_to_string(&mut feed).unwrap();
+    assert_eq!(feed.matches(MAJOR).count(), 1, "{feed}");
+}
+
+#[test]
+#[should_panic(expected = "the warning is repeated")]
+fn known_issue_an_epoch_that_is_lacking_repeats_no_warning_at_a_relay_without_peers() {
+    let (mut relay, mut consumer) = (Relay::steady(20), Consumer::default());
+    consumer.poll(&mut relay, 19);
+    relay.learn(21..22, MAJOR_MM);
+    consumer.poll(&mut relay, 21);
+    assert_eq!(consumer.sent_minutes(), [10], "the warning is repeated");
 }

@@ -90,6 +90,14 @@ fn a_relay_that_is_cut_off_lowers_no_warning_by_new_levels() {
     assert!(consumer.poll(&mut Relay::steady(31), 30).contains(&MAJOR));
 }
 
+#[test]
+fn a_relay_that_is_cut_off_does_not_even_replace_a_warning_by_new_words() {
+    let (mut cut_off, mut consumer) = (Relay::steady(12), Consumer::default());
+    consumer.poll(&mut cut_off, 11);
+    cut_off.restart(&EXAMPLE.replace("Major flood", "Great flood"), 30);
+    assert!(consumer.poll(&mut cut_off, 30).contains(&MAJOR));
+}
+
 /// No stage is left below the level of a major flood.
 fn mistyped() -> String {
     EXAMPLE.replace("level_mm = ", "level_mm = 1")
