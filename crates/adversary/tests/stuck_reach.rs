@@ -76,3 +76,16 @@ fn a4_witnesses_that_may_prevote_no_level_bid_one_turn() {
     };
     assert_eq!(count(&mut stuck().0, is_a_later_bid), 0);
 }
+
+#[test]
+fn l7_a_station_whose_reach_has_stopped_asks_for_outcomes_once_a_period() {
+    let (mut world, _) = stuck();
+    let station = world.ids(Role::Station)[0];
+    let asked = world.tap(move |letter, message| {
+        use history::Message::{Fetch, FetchOutcomes};
+        let asks = matches!(message, Message::History(Fetch(_) | FetchOutcomes(_)));
+        (asks && letter.from == station).then_some(())
+    });
+    world.run_epochs(8);
+    assert!((4..=9).contains(&asked.take().len()));
+}

@@ -4,6 +4,7 @@ use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::time::Duration;
 
 use basin_archive::Request;
 
@@ -65,9 +66,10 @@ impl Bell {
         self.rope.try_clone()
     }
 
-    /// Sleeps until it rings. What is left, or an interruption, only causes one more wake-up.
-    pub fn wait(&self) {
-        let _rings = (&self.ear).read(&mut [0; 256]);
+    /// Sleeps until it rings, and returns whether it has. What is left only causes one more wake-up.
+    pub fn wait(&self, patience: Option<Duration>) -> bool {
+        self.ear.set_read_timeout(patience).ok();
+        (&self.ear).read(&mut [0; 256]).is_ok()
     }
 }
 

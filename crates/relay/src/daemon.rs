@@ -1,7 +1,7 @@
 //! Starting and stopping a relay.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use std::{fs, io, process};
 
 use axum::Router;
 use basin_archive::{Archive, Request, Server};
-use basin_node::{Charters, Upkeep};
+use basin_node::{AddressBook, Charters, Upkeep};
 use basin_residents::{AlertMemory, Residents};
 use futures_util::{Stream, StreamExt, stream};
 use tokio::signal::unix::{SignalKind, signal};
@@ -52,8 +52,9 @@ pub struct Relay {
 impl Relay {
     pub fn open(config: &Config) -> Result<Self, RelayError> {
         // First, so that a second copy stops before it touches the archives.
-        let address = config.listen.clone().unwrap_or_else(|| own_address(&config.http));
-        let listener = basin_archive::listen(&address)
+        let address = config.listen.as_ref().unwrap_or(&config.http).clone();
+        let listener = own_address(config, &address)
+            .and_then(basin_archive::listen)
             .map_err(|error| RelayError::Listen { address, error })?;
         tracing::info!(address = %listener.local_addr()?, "listening");
         let (report_failure, failures) = mpsc::channel(1);
@@ -229,14 +230,15 @@ impl Relay {
     }
 }
 
-/// `http` itself, unless that is a name which stands for the whole machine.
-fn own_address(http: &str) -> String {
+/// What the address means here, unless it is `http`, and a name which stands for the whole machine.
+fn own_address(config: &Config, address: &str) -> io::Result<SocketAddr> {
     /// What Debian makes a machine's own name mean there, whatever it means to others.
     const THIS_MACHINE: Ipv4Addr = Ipv4Addr::new(127, 0, 1, 1);
-    let is_name = http.parse::<SocketAddr>().is_err();
-    match http.to_socket_addrs().into_iter().flatten().find(|it| it.ip() == THIS_MACHINE) {
-        Some(found) if is_name => format!("{}:{}", Ipv4Addr::UNSPECIFIED, found.port()),
-        _ => http.to_owned(),
+    let found = AddressBook::open(&config.pin_dir).look_up(address)?;
+    let is_name = config.listen.is_none() && address.parse::<SocketAddr>().is_err();
+    match found.iter().find(|it| it.ip() == THIS_MACHINE) {
+        Some(own) if is_name => Ok((Ipv4Addr::UNSPECIFIED, own.port()).into()),
+        _ => found.first().copied().ok_or(io::ErrorKind::AddrNotAvailable.into()),
     }
 }
 

@@ -16,6 +16,7 @@ use tracing::{debug, info, warn};
 
 use crate::budget::{self, Allowance, Budget, Gate};
 use crate::dial::Dialler;
+use crate::dormant::Dormant;
 use crate::envelope::{Content, Id};
 use crate::lane::{Message, PerLane, Queue, Read, Room};
 use crate::lobby::Seat;
@@ -61,6 +62,8 @@ pub struct Link {
     dialler: Option<Box<Dialler>>,
     /// One that this node dialled and one that it accepted, at most. The newest is last.
     sessions: Vec<Session>,
+    /// Only between a station and a witness, and while there is no other.
+    dormant: Option<Dormant>,
     /// The peer's address, if the last connection that ended had a near path to it.
     was_near: Option<IpAddr>,
     /// The machine has yet to hear that the link is up.
@@ -87,6 +90,7 @@ impl Link {
             peer: None,
             dialler: None,
             sessions: Vec::new(),
+            dormant: None,
             was_near: None,
             is_news: false,
             inboxes: PerLane::default(),
@@ -189,7 +193,7 @@ impl Link {
         (!self.is_connected()).then_some(&dialler.host)
     }
 
-    pub fn locate(&mut self, found: &Result<SocketAddr, String>, now: Instant) {
+    pub fn locate(&mut self, found: &Result<Vec<SocketAddr>, String>, now: Instant) {
         self.dialler.iter_mut().for_each(|dialler| dialler.locate(found));
         self.due_at = Some(now);
     }
@@ -215,10 +219,10 @@ impl Link {
     }
 
     /// Of its connections, its knocks and its handshake.
-    pub fn ids(&self) -> [Option<Id>; 4] {
+    pub fn ids(&self) -> [Option<Id>; 5] {
         let [knocks, handshake] = self.dialler.as_ref().map_or([None; 2], |dialler| dialler.ids());
         let [older, newer] = [0, 1].map(|at| self.sessions.get(at).map(|session| session.id));
-        [older, newer, knocks, handshake]
+        [older, newer, knocks, handshake, self.dormant.as_ref().map(Dormant::id)]
     }
 
     pub fn admit_packet(&mut self, now: Instant) -> bool {
@@ -240,27 +244,55 @@ impl Link {
         if !matches!(content, Content::Knock(_)) {
             self.due_at = Some(now);
         }
+        let woken = self.dormant.take_if(|it| it.id() == id).map(|it| it.wake(now));
+        let has_woken = woken.is_some();
+        self.sessions.extend(woken);
         let Some(at) = self.sessions.iter().position(|session| session.id == id) else {
-            let diallers = self.dialler.iter_mut();
-            return diallers.for_each(|dialler| dialler.receive(source, id, content, shared, now));
+            return self.receive_while_dialling(source, id, content, shared, now);
         };
         if let Err(ending) = self.sessions[at].receive(source, content, shared, now) {
             self.end(at, &ending, shared, now);
             if let Some(dialler) = self.dialler.as_mut().filter(|_| self.sessions.is_empty()) {
                 dialler.take_reply(content, shared, now);
             }
+        } else if has_woken {
+            self.note_connection(shared, now);
+        }
+    }
+
+    fn receive_while_dialling(
+        &mut self,
+        source: SocketAddr,
+        id: Id,
+        content: Content<'_>,
+        shared: &mut Shared,
+        now: Instant,
+    ) {
+        // A busy witness answers several knocks in a row, and the first answer may have done already.
+        let is_late = self.is_connected() && !shared.settings.listens;
+        let Some(dialler) = self.dialler.as_mut().filter(|_| !is_late) else { return };
+        let dormant =
+            self.dormant.as_mut().filter(|_| dialler.is_as_at_the_last_dial(source, content));
+        if !dormant.is_some_and(|it| it.hail(shared, now)) {
+            self.dormant = None;
+            dialler.receive(source, id, content, shared, now);
         }
     }
 
     /// Takes a connection whose peer has just proved this key.
     pub fn adopt(&mut self, mut session: Session, shared: &mut Shared, now: Instant) {
-        debug!(reach = %shared.settings.reach, peer = self.name(), "connected");
         shared.out.counters.connections += 1;
+        self.dormant = None;
         self.forget(|older| older.is_dialled() == session.is_dialled());
         let was_near = self.was_near == Some(session.address().ip());
         session.near_until = was_near.then(|| now + NEAR_BY_MEMORY);
         self.sessions.reserve_exact(1);
         self.sessions.push(session);
+        self.note_connection(shared, now);
+    }
+
+    fn note_connection(&mut self, shared: &Shared, now: Instant) {
+        debug!(reach = %shared.settings.reach, peer = self.name(), "connected");
         self.dialler.iter_mut().for_each(|dialler| dialler.rest());
         (self.is_news, self.due_at) = (!self.is_caller(), Some(now));
     }
@@ -287,7 +319,12 @@ impl Link {
         } else {
             info!(reach = %shared.settings.reach, peer = self.name(), "disconnected: {why}");
         }
+        let is_a_stations =
+            !self.is_caller() && !(shared.settings.listens && self.dialler.is_some());
         match ending {
+            Ending::Silence if is_a_stations && session.can_lie_dormant() => {
+                self.dormant = Some(Dormant::new(session))
+            }
             Ending::Abuse(_) | Ending::Quic(_) => session.close(shared, now),
             // A station may hear this though its answers were lost, and then dials at once.
             Ending::Silence if self.dialler.is_none() => session.close(shared, now),

@@ -11,7 +11,7 @@ use crate::envelope::Id;
 use crate::link::Link;
 
 struct Entry {
-    ids: [Option<Id>; 4],
+    ids: [Option<Id>; 5],
     due_at: Option<Instant>,
     has_events: bool,
     link: Box<Link>,

@@ -82,7 +82,7 @@ impl Basin {
             transport.count_handshakes_in(&crowd);
             let peers = witness..witness + if listens { NODES } else { 1 };
             transport.set_peers(&Vec::from_iter(peers.map(peer)), now);
-            transport.locate(&address(witness).to_string(), &Ok(address(witness)), now);
+            transport.locate(&address(witness).to_string(), &Ok(vec![address(witness)]), now);
             transport
         }));
         let (due_at, served_in) = (vec![Some(now); nodes.len()], vec![None; nodes.len()]);

@@ -48,7 +48,8 @@ impl Pair {
         let ends = identities.map(|identity| {
             let mut end = Transport::new(identity, SETTINGS, now);
             end.set_peers(&members.clone().map(peer), now);
-            (0..2).for_each(|index| end.locate(&members[index].peer, &Ok(address(index)), now));
+            (0..2)
+                .for_each(|index| end.locate(&members[index].peer, &Ok(vec![address(index)]), now));
             end
         });
         Self { now, members, ends }

@@ -38,7 +38,7 @@ fn transport(me: u8, now: Instant) -> Transport {
     let key = identity(3 - me).key();
     let member = Member { name: "n".into(), key, peer: "n:1".into(), http: "n:1".into() }.into();
     transport.set_peers(&[Peer { member, is_witness: me == 2, is_expected: true }], now);
-    transport.locate("n:1", &Ok(address(0)), now);
+    transport.locate("n:1", &Ok(vec![address(0)]), now);
     transport
 }
 

@@ -29,7 +29,7 @@ use self::clock::Clock;
 pub use self::clock::since_boot;
 use crate::{Archive, lock};
 
-/// A round asks so many times, since a question or an answer may be lost.
+/// A round that anybody waits for asks so many times, since a question or an answer may be lost.
 const TRIES: u32 = 3;
 const LEAST_PATIENCE: Duration = Duration::from_millis(1500);
 /// Two round trips, since a question may have to wait for the round before its own, and as much again.
@@ -187,9 +187,12 @@ impl Archive {
         let (mut questions, mut paid_until) = (Vec::<Question>::new(), Instant::now());
         loop {
             let is_confirmed = self.run_round(std::mem::take(&mut questions)).await;
-            let renew_at = Instant::now() + RENEW_EVERY;
+            let (renew_at, newest) = (Instant::now() + RENEW_EVERY, self.newest(0..=Epoch::MAX));
             while timeout(recheck, queue.recv_many(&mut questions, 1)).await.is_err() {
-                if !is_confirmed || !self.outcomes_fit_the_time() || renew_at <= Instant::now() {
+                // Witnesses that neither answer nor settle an epoch may be overloaded.
+                let is_futile = !is_confirmed && self.newest(0..=Epoch::MAX) == newest;
+                let is_in_doubt = !self.outcomes_fit_the_time() && !is_futile;
+                if !self.knows_the_time() || is_in_doubt || renew_at <= Instant::now() {
                     break;
                 }
             }
@@ -224,7 +227,8 @@ impl Archive {
         let mut waiting = Vec::from_iter(questions.into_iter().map(with_path));
         let (began, mut is_confirmed) = (since_boot(), false);
         rounds.answers.send_replace(Answers::to(batch.root()));
-        for tries_left in (0..TRIES).rev() {
+        let tries = if waiting.is_empty() && self.knows_the_time() { 1 } else { TRIES };
+        for tries_left in (0..tries).rev() {
             let answers = Arc::new(self.gather(batch.root()).await);
             let confirmed = answers.confirm(self);
             match &confirmed {

@@ -17,6 +17,8 @@ pub struct Postponing {
     epoch: Epoch,
     pub waiting: Option<Postponed>,
     last_shed: Option<Epoch>,
+    /// The last epoch in which a turn was late.
+    last_late: Option<Epoch>,
     shed_epochs: u64,
     late_turns: u64,
 }
@@ -29,7 +31,9 @@ impl Postponing {
         (reach, schedule): (ReachId, Schedule),
         delta: Duration,
     ) -> Option<Event> {
-        self.late_turns += u64::from(turn.waited > delta / 2);
+        if turn.waited > delta / 2 {
+            (self.late_turns, self.last_late) = (self.late_turns + 1, Some(self.epoch));
+        }
         // Reports come before the tick if this clock is a little slow.
         let epoch = schedule.epoch_at(clock::now_ms() + delta.as_millis() as u64);
         let is_new = self.epoch < epoch;
@@ -42,8 +46,10 @@ impl Postponing {
         }
         is_new.then(|| {
             let late_ms = schedule.tick_ms(epoch) + schedule.period_ms / 2;
-            self.waiting =
-                Some(Postponed::new(reach, epoch, Instant::now() + clock::until(late_ms)));
+            let mut postponed =
+                Postponed::new(reach, epoch, Instant::now() + clock::until(late_ms));
+            postponed.is_stuck = [self.last_shed, self.last_late] == [Some(epoch - 1); 2];
+            self.waiting = Some(postponed);
             Event::Postpone(epoch)
         })
     }

@@ -2,9 +2,10 @@
 //!
 //! A name server may take seconds, so each name is looked up on a thread that lasts no longer than that.
 //! A witness's reaches mostly name the same hosts, and share the thread and its answer.
+//! Meanwhile the node knocks where the name last led.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::net::{Ipv6Addr, SocketAddr};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -18,7 +19,7 @@ use crate::mail::Ringer;
 /// How often the names of witnesses that are not connected are looked up again.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
 
-type Found = Result<SocketAddr, String>;
+type Found = Result<Vec<SocketAddr>, String>;
 
 #[derive(Default)]
 struct Name {
@@ -78,38 +79,57 @@ impl Locator {
 
     pub fn run(&mut self, links: &Links) {
         let (now, Links { network, endpoint }) = (Instant::now(), links);
+        let locate = |host: &str, found: Found| {
+            let found = found.and_then(|it| usable(it, network.address));
+            links.with(|transport, now| transport.locate(host, &found, now));
+        };
         if self.due_at <= now {
             self.due_at = now + LOOKUP_INTERVAL;
             let since = now.checked_sub(LOOKUP_INTERVAL / 2).unwrap_or(now);
             for host in links.with(|transport, _| transport.hosts_to_locate()) {
+                network.book.last(&host).into_iter().for_each(|it| locate(&host, Ok(it)));
                 self.pending.entry(host).or_insert(since);
             }
         }
-        let (own, asker) = (network.address, (endpoint.reach, &endpoint.ringer));
+        let asker = (endpoint.reach, &endpoint.ringer);
         self.pending.retain(|host, since| {
-            let found = match host.parse::<SocketAddr>() {
-                Ok(_) => Some(look_up(host, own)),
-                Err(_) => network.names.find((host, *since), asker, move |it| look_up(it, own)),
+            let book = Arc::clone(&network.book);
+            let look_up = move |it: &str| book.look_up(it).map_err(|error| error.to_string());
+            let found = match host.parse() {
+                Ok(address) => Some(Ok(vec![address])),
+                Err(_) => network.names.find((host, *since), asker, look_up),
             };
-            found.map(|it| links.with(|transport, now| transport.locate(host, &it, now))).is_none()
+            found.map(|it| locate(host, it)).is_none()
         });
     }
 }
 
-/// A host with both kinds of address listens on IPv4 (see [`bind`](super::bind)), so that comes first.
-fn look_up(host: &str, own: SocketAddr) -> Found {
+/// A host with both kinds of address listens on IPv4 (see [`bind`](super::bind)), so those come first.
+fn usable(mut found: Vec<SocketAddr>, own: SocketAddr) -> Found {
+    /// A station pays for a knock at each.
+    const MOST: usize = 8;
     let has_both = own.ip() == Ipv6Addr::UNSPECIFIED;
-    let found = host.to_socket_addrs().map_err(|error| error.to_string())?;
-    let usable = found.filter(|address| has_both || address.is_ipv6() == own.is_ipv6());
-    let first = usable.min_by_key(SocketAddr::is_ipv6);
-    first.ok_or_else(|| "it has no address of this node's IP version".into())
+    found.retain(|address| has_both || address.is_ipv6() == own.is_ipv6());
+    found.sort_unstable();
+    found.dedup();
+    found.truncate(MOST);
+    Some(found)
+        .filter(|it| !it.is_empty())
+        .ok_or("it has no address of this node's IP version".into())
 }
 
 #[cfg(test)]
 mod tests {
+    use std::net::UdpSocket;
     use std::sync::mpsc;
 
+    use basin_protocol::Identity;
+    use basin_protocol::machine::Peer;
+    use basin_reading::Member;
+    use basin_transport::{Settings, Transport, Versions};
+
     use super::*;
+    use crate::network::{AddressBook, Network};
 
     #[test]
     fn a_thousand_reaches_share_one_lookup_and_a_stale_answer_is_not_given() {
@@ -134,5 +154,34 @@ mod tests {
         answer.send(Err("second".into())).unwrap();
         rung.recv().unwrap();
         assert_eq!(find(7, later), Some(Err("second".into())));
+    }
+
+    #[test]
+    fn a_station_that_starts_without_a_name_server_knocks_where_the_name_last_led() {
+        // No name server is asked for a name with a zero in it.
+        let (host, dir) = ("w\0:7000", tempfile::tempdir().unwrap());
+        let [witness, own] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        AddressBook::open(dir.path()).note(host, &[witness.local_addr().unwrap()]);
+
+        let (reach, now, period) = (ReachId(1), Instant::now(), Duration::from_secs(5));
+        let settings = Settings {
+            reach,
+            period,
+            listens: false,
+            link_kbit_s: 1000,
+            versions: Versions::SPOKEN,
+        };
+        let [me, other] = [1, 2].map(|seed| Identity::from_seed(&[seed; 32].into()));
+        let mut transport = Transport::new(me.into(), settings, now);
+        let member =
+            Member { name: "w".into(), key: other.key(), peer: host.into(), http: host.into() };
+        transport
+            .set_peers(&[Peer { member: member.into(), is_witness: true, is_expected: true }], now);
+        let network = Arc::new(Network::new(own, false, None, dir.path()).unwrap());
+        let links = network.add(reach, transport, Ringer::new(|| ())).unwrap();
+        Locator::new().run(&links);
+        links.with(Transport::flush);
+        witness.set_read_timeout(Some(period)).unwrap();
+        assert!(witness.recv(&mut [0; 64]).is_ok());
     }
 }

@@ -2,8 +2,9 @@
 //!
 //! Any thread may give any reach a *turn*, of a few milliseconds at most. The `queue` says whose turn is
 //! next. Threads without work all sleep on one `epoll`, which wakes one of them for a packet, a letter
-//! or the earliest timer. Nothing is polled.
+//! or the earliest timer. Only the `crew` is polled, for threads that a disk holds up.
 
+mod crew;
 mod queue;
 #[cfg(test)]
 mod tests;
@@ -20,10 +21,13 @@ use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, Event, EventData, EventFlags};
 use rustix::event::{EventfdFlags, Timespec, eventfd};
 use rustix::io::Errno;
+use rustix::thread::{Pid, gettid};
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime,
 };
 
+use self::crew::Crew;
+pub use self::crew::LONGEST_WAIT;
 use self::queue::Queue;
 pub use self::queue::{Id, Needs, Postponed, Turn};
 use crate::lock;
@@ -56,6 +60,7 @@ pub struct Scheduler {
 
 struct State {
     queue: Queue,
+    crew: Crew,
     has_packets: Vec<bool>,
     sleepers: u32,
     timer_at: Option<Instant>,
@@ -74,6 +79,7 @@ impl Scheduler {
         }
         let state = State {
             queue: Queue::new(threads, Instant::now()),
+            crew: Crew::default(),
             has_packets: Vec::new(),
             sleepers: 0,
             timer_at: None,
@@ -89,6 +95,16 @@ impl Scheduler {
         let id = state.queue.add(Instant::now());
         state.has_packets.push(false);
         (id, Ringer::new(move || scheduler.update(|it| it.queue.ring(id, Instant::now()))))
+    }
+
+    /// Whether the caller must start one more thread for [`Pool::work`]. While there are more reaches than
+    /// threads, it asks again after each [`LONGEST_WAIT`].
+    pub fn enlist(&self, reaches: usize) -> bool {
+        let crew = &mut lock(&self.state).crew;
+        if self.threads < reaches as u32 {
+            crew.write_off_those_held_up(Instant::now());
+        }
+        crew.enlist(self.threads.min(reaches as u32))
     }
 
     /// Every thread ends after its present turn.
@@ -133,7 +149,11 @@ impl Scheduler {
     }
 
     /// Sleeps until a turn is due, and says whether packets wait for it. `None` once the node is ending.
-    fn next_turn(&self, events: &mut Vec<Event>) -> io::Result<Option<(Id, Turn, bool)>> {
+    fn next_turn(
+        &self,
+        thread: Pid,
+        events: &mut Vec<Event>,
+    ) -> io::Result<Option<(Id, Turn, bool)>> {
         let mut state = lock(&self.state);
         while !state.is_ending {
             // Even with work at hand it looks at the sockets, where something more urgent may wait.
@@ -155,6 +175,7 @@ impl Scheduler {
             let now = Instant::now();
             events.drain(..).for_each(|event| state.note(event.data.u64(), now));
             if let Some((id, turn)) = state.queue.take(now) {
+                state.crew.begin_turn(id, thread, now);
                 let has_packets = std::mem::take(&mut state.has_packets[id]);
                 self.leave_to_sleepers(state, now);
                 return Ok(Some((id, turn, has_packets)));
@@ -197,12 +218,13 @@ impl<'a, T: Task> Pool<'a, T> {
     }
 
     /// The work of one thread, until the node ends or a task fails. The others then close the tasks.
+    /// A thread also ends after a turn in which another has taken its place.
     /// Returns whether it was one of this thread's turns that ended the node.
     pub fn work(&self) -> Result<bool> {
-        let mut has_ended_it = false;
+        let (thread, mut has_ended_it) = (gettid(), false);
         let (scheduler, mut events) = (self.scheduler, Vec::with_capacity(EVENTS_AT_ONCE));
         while let Some((id, turn, has_packets)) =
-            scheduler.next_turn(&mut events).context("cannot wait for the sockets")?
+            scheduler.next_turn(thread, &mut events).context("cannot wait for the sockets")?
         {
             let began = Instant::now();
             // The node may have ended since the turn was given, and another thread closed the task.
@@ -219,6 +241,10 @@ impl<'a, T: Task> Pool<'a, T> {
             state.has_packets[id] |= is_unwatched;
             state.busy += now - began;
             state.queue.finish(id, turn, now - began, needs, now);
+            if !state.crew.end_turn(id, scheduler.threads) && !state.is_ending {
+                scheduler.leave_to_sleepers(state, now);
+                return Ok(false);
+            }
         }
         scheduler.end();
         std::iter::from_fn(|| lock(&self.tasks).pop_first())

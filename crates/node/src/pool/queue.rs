@@ -17,6 +17,8 @@ const SHARES: u32 = 2;
 const SAVINGS: Duration = Duration::from_secs(20);
 /// A longer turn was not costly but unlucky: the process or the machine was stopped.
 const LONGEST_TURN: Duration = Duration::from_millis(200);
+/// A stuck reach's urgent work gives way for so long. Its peers hang up only after four times as much.
+const STUCK_WAIT: Duration = Duration::from_secs(1);
 
 /// A reach's number in the queue.
 pub type Id = usize;
@@ -40,6 +42,9 @@ pub struct Postponed {
     rank: u64,
     /// From then on it is unlikely to be on time, and goes behind those that may be.
     late_at: Instant,
+    /// The epoch before was shed, and its urgent work was late too. A reach that signs nothing has more
+    /// of that than one that signs, so it could keep every epoch from being begun, for good.
+    pub is_stuck: bool,
 }
 
 impl Postponed {
@@ -48,7 +53,8 @@ impl Postponed {
     /// neighbouring reaches and over one reach's epochs.
     pub fn new(reach: ReachId, epoch: Epoch, late_at: Instant) -> Self {
         const GOLDEN_FRACTION: u64 = 0x9e37_79b9_7f4a_7c15;
-        Self { rank: epoch.wrapping_add(reach.0.into()).wrapping_mul(GOLDEN_FRACTION), late_at }
+        let rank = epoch.wrapping_add(reach.0.into()).wrapping_mul(GOLDEN_FRACTION);
+        Self { rank, late_at, is_stuck: false }
     }
 }
 
@@ -241,15 +247,19 @@ impl Queue {
     fn set_waiting(&mut self, id: Id, is_waiting: bool) {
         let entry = &mut self.entries[id];
         entry.is_running = !is_waiting;
-        let Needs { urgent_at, mut bulk_at, founding, .. } = entry.needs;
+        let Needs { urgent_at, mut bulk_at, founding, postponed, .. } = entry.needs;
+        let wait =
+            if postponed.is_some_and(|it| it.is_stuck) { STUCK_WAIT } else { Duration::ZERO };
         match founding {
             Some(_) => bulk_at = Some(bulk_at.map_or(urgent_at, |at| at.min(urgent_at))),
-            None => self.urgent.set(id, urgent_at, entry.solvent_at, is_waiting),
+            None => {
+                self.urgent.set(id, urgent_at, entry.solvent_at.max(urgent_at + wait), is_waiting)
+            }
         }
         if let Some(at) = bulk_at {
             self.bulk.set(id, at, entry.bulk_solvent_at, is_waiting);
         }
-        if let Some(Postponed { rank, .. }) = entry.needs.postponed {
+        if let Some(Postponed { rank, .. }) = postponed {
             set_member(&mut self.postponed, (entry.is_late, rank, id), is_waiting);
         }
     }

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::net::UdpSocket;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::RwLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -219,6 +220,38 @@ fn l1_foundings_go_by_their_reaches_numbers_and_the_last_still_gets_turns() {
     assert!(turns[9] > 600 && turns.iter().all(|it| *it >= 8), "{turns:?}");
 }
 
+/// The turns in two seconds that begin an epoch, of eight, and those of a reach whose epoch is half over.
+/// Every reach that waits has endless urgent work.
+fn turns_among_busy_reaches(is_stuck: bool) -> (usize, usize) {
+    let (mut now, took) = (Instant::now(), Duration::from_millis(10));
+    let (mut queue, mut begun, mut of_the_late) = (Queue::new(1, now), 0, 0);
+    let mut waiting = Vec::from_iter((0..9).map(|id| {
+        let late_at = now + Duration::from_secs(if id == 0 { 0 } else { 60 });
+        queue.add(now);
+        queue.put_back(id);
+        let mut postponed = Postponed::new(ReachId(id as u16), 1, late_at);
+        postponed.is_stuck = is_stuck;
+        Some(postponed)
+    }));
+    for _ in 0..200 {
+        let (id, turn) = queue.take(now).unwrap();
+        now += took;
+        begun += waiting[id].take_if(|_| turn.may_begin && id > 0).iter().count();
+        of_the_late += usize::from(id == 0);
+        let urgent_at = now + Duration::from_secs(if waiting[id].is_some() { 0 } else { 60 });
+        let (postponed, bulk_at, founding) = (waiting[id], None, None);
+        let needs = Needs { lets_packets_gather: false, urgent_at, bulk_at, postponed, founding };
+        queue.finish(id, turn, took, needs, now);
+    }
+    (begun, of_the_late)
+}
+
+#[test]
+fn l1_the_urgent_work_of_stuck_reaches_keeps_no_epoch_from_being_begun() {
+    assert_eq!(turns_among_busy_reaches(false).0, 0);
+    assert!(matches!(turns_among_busy_reaches(true), (8, 2..)));
+}
+
 /// It always has more to do.
 struct Restless<'a>(UdpSocket, &'a AtomicUsize);
 
@@ -262,4 +295,56 @@ fn a_pool_that_ends_among_turns_closes_every_task_without_an_error() {
         });
         assert_eq!(closed.load(Relaxed), 4);
     }
+}
+
+/// Its turns wait at the gate, as for a disk, and are counted.
+struct Gated<'a>(Restless<'a>, &'a RwLock<()>);
+
+impl AsFd for Gated<'_> {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+impl Task for Gated<'_> {
+    fn turn(&mut self, turn: Turn, has_packets: bool) -> anyhow::Result<Option<Needs>> {
+        self.0.1.fetch_add(1, Relaxed);
+        drop(self.1.read());
+        self.0.turn(turn, has_packets)
+    }
+
+    fn close(self) -> anyhow::Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn more_hung_reads_than_threads_stop_no_other_reach_and_leave_no_thread_behind() {
+    let (scheduler, gates) = (Scheduler::new(2).unwrap(), [(); 2].map(RwLock::new));
+    let (hang, turns) = (gates[1].write(), [0; 2].map(AtomicUsize::new));
+    let pool = Pool::new(&scheduler);
+    for kind in [0, 1, 1, 1, 1, 1] {
+        let task = Restless(UdpSocket::bind("127.0.0.1:0").unwrap(), &turns[kind]);
+        pool.start(scheduler.reserve().0, Gated(task, &gates[kind])).unwrap();
+    }
+    let seen = thread::scope(|scope| {
+        let mut threads = Vec::new();
+        let mut comes_true = |holds: &dyn Fn(usize) -> bool| {
+            (0..3000).any(|_| {
+                while scheduler.enlist(6) {
+                    threads.push(scope.spawn(|| pool.work()));
+                }
+                thread::sleep(Duration::from_millis(10));
+                holds(threads.iter().filter(|it| !it.is_finished()).count())
+            })
+        };
+        let all_hang = comes_true(&|_| turns[1].load(Relaxed) == 5);
+        let before = turns[0].load(Relaxed);
+        let goes_on = comes_true(&|_| turns[0].load(Relaxed) > before + 1);
+        drop(hang);
+        let is_back = comes_true(&|threads| threads == 2 && turns[1].load(Relaxed) > 5);
+        scheduler.end();
+        [all_hang, goes_on, is_back]
+    });
+    assert_eq!(seen, [true; 3]);
 }

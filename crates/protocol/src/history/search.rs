@@ -18,6 +18,8 @@ pub(super) const PAGE_BYTES: u64 = 7000;
 const BLANKS_AT_ONCE: u64 = 8;
 /// The epochs that clients can have a node look for at a time.
 const MAX_WANTED: usize = 64;
+/// L7: after so many without a reading, a station asks only once a period for the recent outcomes.
+const UNSIGNED_EPOCHS: u64 = 2;
 
 /// Which epochs ought to be in the archive.
 #[derive(Clone, Copy, Debug)]
@@ -229,12 +231,11 @@ impl Searches {
         let recent_first = closed.saturating_sub(2 * Page::EPOCHS);
         // What nobody knows yet comes unasked once it is settled, and the witnesses may be swamped.
         let (mut asks, at_once) = (Vec::new(), Waits { retry_ms, pace_ms: 0, rest_ms: period_ms });
-        asks.extend(self.recent.ask(
-            now_ms,
-            at_once,
-            peers,
-            within(recent_first, closed, Gaps::All),
-        ));
+        let has_stopped =
+            (0..UNSIGNED_EPOCHS).all(|ago| ledger.signed_mm(closed.saturating_sub(ago)).is_none());
+        let is_patient = has_stopped && copied_from.is_empty();
+        let waits = if is_patient { Waits { retry_ms: period_ms, ..at_once } } else { at_once };
+        asks.extend(self.recent.ask(now_ms, waits, peers, within(recent_first, closed, Gaps::All)));
         let mut busy_pages = BTreeSet::new();
         self.wanted.retain_mut(|(epoch, search)| {
             let first = horizon.first_of_page(*epoch);

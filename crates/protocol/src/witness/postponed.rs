@@ -1,8 +1,10 @@
 //! An epoch that a busy witness has not begun (L1).
 //!
-//! The messages that lead to a choice of a level wait here unchecked. To the other rules that is a slow
-//! link, and if the epoch is never resumed, a link that has lost them. Nothing else waits: the witness
-//! still answers each echo (A7), votes `missed` at the deadline, and has any permit signed (S4).
+//! The messages that lead to a choice of a level wait here unchecked. So do leaders' proposals for past
+//! epochs, since a busy witness would finish no such round, and pay for four in each period. To the other
+//! rules that is a slow link, and if the epoch is never resumed, a link that has lost them. Nothing else
+//! waits: the witness still answers each echo (A7), votes `missed` at the deadline, and has any permit
+//! signed (S4).
 
 use std::collections::BTreeMap;
 
@@ -10,6 +12,7 @@ use basin_reading::{Epoch, NodeKey};
 
 use super::Witness;
 use crate::agreement::Reports;
+use crate::consensus;
 use crate::statement::encode;
 use crate::view::View;
 use crate::wire::ToWitness;
@@ -54,14 +57,17 @@ impl Witness {
         from: NodeKey,
         message: ToWitness,
     ) -> Option<ToWitness> {
-        let (ToWitness::Report { epoch, .. }
-        | ToWitness::Ticked { epoch, .. }
-        | ToWitness::Waited(epoch)
-        | ToWitness::Choosing { epoch, .. }) = message
-        else {
-            return Some(message);
+        let waits = |postponed: &&mut Postponed| match message {
+            ToWitness::Report { epoch, .. }
+            | ToWitness::Ticked { epoch, .. }
+            | ToWitness::Waited(epoch)
+            | ToWitness::Choosing { epoch, .. } => epoch == postponed.epoch,
+            ToWitness::Epochs(consensus::Message::Proposal(_) | consensus::Message::Locks(_)) => {
+                true
+            }
+            _ => false,
         };
-        let Some(postponed) = self.postponed.as_mut().filter(|it| it.epoch == epoch) else {
+        let Some(postponed) = self.postponed.as_mut().filter(waits) else {
             return Some(message);
         };
         let is_witness = view.known.peers.get(&from).is_some_and(|it| it.is_witness);

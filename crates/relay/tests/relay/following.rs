@@ -499,3 +499,18 @@ async fn a_relay_listens_no_more_widely_than_it_was_asked_to() {
     // To the resolver, this is a name.
     assert_eq!(bound("127.1:0").unwrap(), "127.0.0.1");
 }
+
+#[tokio::test]
+async fn a_relay_starts_without_a_name_server_where_its_name_last_led() {
+    let mut rig = Rig::new(Group::unhurried(), 0);
+    rig.config.http = "127.1:0".into();
+    drop(basin_relay::Relay::open(&rig.config).unwrap());
+    // No name server is asked for a name with a zero in it.
+    rig.config.http = "relay\0:0".into();
+    assert!(basin_relay::Relay::open(&rig.config).is_err());
+    let book = rig.config.pin_dir.join("addresses.json");
+    let renamed = std::fs::read_to_string(&book).unwrap().replace("127.1:", "relay\\u0000:");
+    std::fs::write(book, renamed).unwrap();
+    let address = basin_relay::Relay::open(&rig.config).unwrap().address().unwrap();
+    assert_eq!(address.ip().to_string(), "127.0.0.1");
+}

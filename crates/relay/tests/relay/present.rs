@@ -386,6 +386,15 @@ async fn p3_a_server_asks_for_the_time_when_the_outcomes_do_not_fit_its_own() {
 }
 
 #[tokio::test]
+async fn p3_witnesses_that_have_fallen_silent_are_not_asked_again_and_again() {
+    let (_rig, panel) = on_the_charter(group_at(100, 0)).await;
+    panel.say([HONEST; 0]);
+    let before = panel.questions();
+    sleep(Duration::from_secs(2)).await;
+    assert!(panel.questions() <= before + 1);
+}
+
+#[tokio::test]
 async fn p1_a_crowd_shares_a_stations_rounds_and_each_client_gets_answers_to_its_own_nonce() {
     let mut node = Node::new(1, Group::unhurried().schedule);
     let (panel, began) = (node.meet_witnesses(), Instant::now());

@@ -224,6 +224,19 @@ impl Datagrams {
         self.repeat(now);
     }
 
+    /// An empty packet that asks for an acknowledgement, and is not sent again.
+    pub fn hail(&mut self, now: Instant) -> Vec<u8> {
+        self.seal(Header { wants_ack: true, ..Header::default() }, &[], now)
+    }
+
+    pub fn wake(&mut self, now: Instant) {
+        self.unacknowledged.wake(now);
+    }
+
+    pub fn has_worked(&self) -> bool {
+        self.unacknowledged.has_worked
+    }
+
     pub fn is_overdue(&self) -> bool {
         self.unacknowledged.is_overdue()
     }

@@ -63,6 +63,8 @@ pub struct Unacknowledged {
     /// Those since the peer's last packet of any kind.
     silent_probes: u32,
     retries: Retries,
+    /// False from the waking of a dormant connection until a packet is acknowledged.
+    pub has_worked: bool,
 }
 
 impl Unacknowledged {
@@ -77,6 +79,7 @@ impl Unacknowledged {
             probes: 0,
             silent_probes: 0,
             retries,
+            has_worked: true,
         }
     }
 
@@ -142,6 +145,7 @@ impl Unacknowledged {
     pub fn acknowledge(&mut self, window: Window, delay: Duration, now: Instant) {
         let arrived = self.packets.extract_if(.., |it| window.has(it.number) == Some(true));
         let Some(sent_at) = arrived.map(|packet| packet.first_sent_at).min() else { return };
+        self.has_worked = true;
         self.round_trips.truncate(KEPT_ROUND_TRIPS - 1);
         let sample = now.saturating_duration_since(sent_at + delay);
         self.round_trips.push_front(sample);
@@ -160,6 +164,11 @@ impl Unacknowledged {
     pub fn change_path(&mut self, now: Instant) {
         self.retries.renew(now);
         self.forget_probes(now);
+    }
+
+    pub fn wake(&mut self, now: Instant) {
+        self.has_worked = false;
+        self.change_path(now);
     }
 
     fn forget_probes(&mut self, now: Instant) {

@@ -33,6 +33,17 @@ fn nodes_that_start_together_lose_nothing_and_stay_connected() {
 }
 
 #[test]
+fn a_witness_is_found_at_whichever_of_its_names_addresses_works() {
+    for order in [[0, 1], [1, 0]] {
+        let mut net = Net::new(1, 2, SLOW);
+        let host = order.map(|it| address(it).to_string()).join(",");
+        Arc::make_mut(&mut net.peers[0].member).peer = host;
+        net.restart(2);
+        assert!(net.can_talk_within([0, 2], ms(600)), "{order:?}");
+    }
+}
+
+#[test]
 fn nobody_dials_a_station_and_a_station_answers_nobody() {
     let mut net = Net::new(1, 1, LAN);
     net.nodes[1].is_cut_off = true;

@@ -2,6 +2,7 @@
 #![cfg(test)]
 
 mod callers;
+mod cuts;
 mod datagrams;
 mod dialling;
 mod floods;

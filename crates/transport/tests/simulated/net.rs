@@ -175,7 +175,8 @@ impl Net {
         let transport = &mut self.nodes[index].transport;
         transport.set_peers(&peers, self.now);
         for host in transport.hosts_to_locate() {
-            transport.locate(&host, &host.parse().map_err(|_| "no such host".into()), self.now);
+            let found = host.split(',').map(|it| it.parse().map_err(|_| "no such host".into()));
+            transport.locate(&host, &found.collect(), self.now);
         }
         self.nodes[index].due_at = Some(self.now);
     }

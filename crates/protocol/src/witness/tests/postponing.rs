@@ -49,3 +49,17 @@ fn l1_a_flood_in_a_postponed_epoch_is_bounded_and_crowds_out_no_other_peer() {
     let kept = witness.resume();
     assert!(kept.len() < 100 && kept.last().is_some_and(|it| it.0 == station(1).key()));
 }
+
+#[test]
+fn l1_a_leaders_proposal_waits_with_the_postponed_epoch() {
+    let reach = Reach::founded(4);
+    let (mut busy, roster) = (postponing(&reach), reach.known.rosters.charter());
+    let round = consensus::round_at(roster, reach.now_ms);
+    let leader =
+        (0..4).map(witness).find(|it| it.key() == consensus::leader(roster, round)).unwrap();
+    let proposal = consensus::Proposal { round, generation: 0, motions: Vec::new() };
+    let signed = crate::statement::Signed::new(proposal, roster.scope, &leader);
+    let message = ToWitness::Epochs(consensus::Message::Proposal(signed));
+    assert!(busy.receive(reach.view(), leader.key(), message.clone()).unwrap().is_empty());
+    assert_eq!(busy.resume(), [(leader.key(), message)]);
+}
