@@ -133,14 +133,11 @@ fn k4_a_key_that_comes_late_costs_no_epoch_that_has_time_left() {
 
 /// A station reports nothing before it has learned the key.
 #[test]
-fn limit_a_key_that_is_stalled_past_the_first_epoch_costs_that_one_alone() {
-    assert_eq!(on_time_after_a_late_key(5800), [false, true]);
-}
-
-#[test]
 #[should_panic(expected = "the first epoch is lost")]
 fn known_issue_a_key_that_is_stalled_past_the_first_epoch_costs_none() {
-    assert_eq!(on_time_after_a_late_key(5800), [true, true], "the first epoch is lost");
+    let [first, second] = on_time_after_a_late_key(5800);
+    assert!(second);
+    assert!(first, "the first epoch is lost");
 }
 
 #[test]

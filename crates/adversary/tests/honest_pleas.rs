@@ -42,20 +42,14 @@ fn k2_a_station_that_misses_the_sharing_of_each_roster_gets_each_in_a_minute() {
 
 /// But for the first under each roster, its pleas cannot be told from a liar's.
 #[test]
-fn limit_a_second_station_that_misses_every_sharing_gets_each_later() {
-    assert!(miss_sharings(&[5, 6]) > SHARE_MS);
-}
-
-#[test]
 #[should_panic(expected = "a share took over a minute")]
 fn known_issue_a_second_station_that_misses_every_sharing_gets_each_in_a_minute() {
     assert!(miss_sharings(&[5, 6]) <= SHARE_MS, "a share took over a minute");
 }
 
-/// Plans try the sharings in a fixed order, and each with too few live holders takes 20 s to fail.
+/// Plans try the sharings in a fixed order, and three have too few live holders.
 #[test]
-#[should_panic(expected = "a share took over a minute")]
-fn known_issue_a_share_comes_in_a_minute_though_only_one_old_sharing_has_its_holders() {
+fn k4_a_share_comes_in_a_minute_though_only_one_old_sharing_has_its_holders() {
     let mut world = World::signing(Plan::of(9, 4));
     let swap = |world: &mut World, leaver| {
         let newcomer = world.add_node(Role::Station);

@@ -37,7 +37,7 @@ fn o5_a_newcomer_that_has_missed_a_roster_is_seated() {
 
 /// A dead station keeps the first sharing unerased, and most of its holders are swapped out and off. So
 /// many witnesses are then down for a while. Returns an epoch of that outage.
-fn outage_beside_old_shares(down: usize) -> (World, Epoch) {
+fn outage_beside_old_shares(down: usize, epochs: u64) -> (World, Epoch) {
     let mut world = World::signing(Plan::of(5, 4));
     world.switch_off(4);
     for leaver in 0..2 {
@@ -48,7 +48,7 @@ fn outage_beside_old_shares(down: usize) -> (World, Epoch) {
     }
     let witnesses = world.ids(Role::Witness);
     witnesses[..down].iter().for_each(|&id| world.crash(id));
-    let epoch = world.run_epochs(5).start + 1;
+    let epoch = world.run_epochs(epochs).start + 1;
     witnesses[..down].iter().for_each(|&id| world.start(id));
     world.run_for_ms(MINUTE_MS / 2);
     (world, epoch)
@@ -56,24 +56,31 @@ fn outage_beside_old_shares(down: usize) -> (World, Epoch) {
 
 #[test]
 fn c5_an_outage_of_two_witnesses_is_missed_though_old_holders_are_gone() {
-    let (world, epoch) = outage_beside_old_shares(2);
+    let (world, epoch) = outage_beside_old_shares(2, 5);
     assert_eq!(world.node(2).outcome(epoch), Some(Outcome::Missed));
 }
 
 #[test]
 fn k8_pages_go_on_after_an_outage_of_all_witnesses_though_old_holders_are_gone() {
-    let (mut world, epoch) = outage_beside_old_shares(4);
+    let (mut world, epoch) = outage_beside_old_shares(4, 5);
     assert!(world.warns(world.ids(Role::Witness)[0], "until `basin retire` erases"));
     world.run_epochs(Page::EPOCHS);
     let page = world.node(2).disk.page(epoch).expect("pages have stopped").page;
     assert!(page.undecided.contains(&epoch));
 }
 
+#[test]
+fn k8_the_undecided_pages_of_a_long_outage_share_one_wait() {
+    let (mut world, epoch) = outage_beside_old_shares(4, 10 * Page::EPOCHS);
+    world.run_epochs(Page::EPOCHS / 2);
+    assert!(world.node(2).disk.page(epoch + 9 * Page::EPOCHS).is_some(), "pages are still owed");
+}
+
 /// They cannot tell that from snapshots which hide a reading of the leavers.
 #[test]
 #[should_panic(expected = "the epoch is unknown")]
 fn known_issue_an_outage_of_three_witnesses_is_missed_though_old_holders_are_gone() {
-    let (world, epoch) = outage_beside_old_shares(3);
+    let (world, epoch) = outage_beside_old_shares(3, 5);
     assert!(world.node(2).outcome(epoch).is_some(), "the epoch is unknown");
 }
 
@@ -119,13 +126,4 @@ fn known_issue_witnesses_that_restart_in_the_dark_enact_a_swap() {
     let newcomer = world.add_node(Role::Station);
     world.order_swap(0, newcomer);
     assert!(world.run_until(MINUTE_MS, |it| it.is_in_force(newcomer)), "no swap is enacted");
-}
-
-#[test]
-#[should_panic(expected = "the epoch is unknown")]
-fn known_issue_witnesses_that_restart_in_the_dark_mark_the_epochs_missed() {
-    let mut world = restarted_in_the_dark();
-    world.switch_off(3);
-    let epoch = world.run_epochs(12).start + 4;
-    assert!(world.node(4).outcome(epoch).is_some(), "the epoch is unknown");
 }

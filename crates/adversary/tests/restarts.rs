@@ -300,18 +300,19 @@ fn h3_a_station_whose_disk_is_emptied_finds_the_witnesses_that_it_knew() {
 
 /// Without a relay it knows no address that still answers, and nobody can dial a station.
 #[test]
-fn limit_a_station_that_was_off_while_every_witness_was_replaced_stays_out() {
+#[should_panic(expected = "the station stays out")]
+fn known_issue_a_station_that_was_off_while_every_witness_was_replaced_needs_no_relay() {
     let mut world = World::signing(Plan::of(5, 4));
     world.crash(0);
     replace_every_honest_witness(&mut world);
     world.start(0);
     world.run_for_ms(2 * world.plan.period_ms);
-    assert_signs_without_station_0(&world);
+    assert_signs_with_station_0(&world);
 }
 
-fn assert_signs_without_station_0(world: &World) {
-    assert!(!world.node(0).takes_part());
+fn assert_signs_with_station_0(world: &World) {
     assert!(world.level_mm(world.epoch() - 1).is_some());
+    assert!(world.node(0).takes_part(), "the station stays out");
 }
 
 /// Of the witnesses that station 0 knows, only one is left, and that one withholds the rosters.
@@ -327,8 +328,9 @@ fn with_a_station_that_knows_only_a_liar() -> World {
 
 /// Without a relay, only the liar could tell it where the others are.
 #[test]
-fn limit_a_station_that_was_off_while_every_honest_witness_was_replaced_stays_out() {
-    assert_signs_without_station_0(&with_a_station_that_knows_only_a_liar());
+#[should_panic(expected = "the station stays out")]
+fn known_issue_a_station_that_was_off_while_every_honest_witness_was_replaced_needs_no_relay() {
+    assert_signs_with_station_0(&with_a_station_that_knows_only_a_liar());
 }
 
 /// The daemon hands in what a relay shows it in this way.

@@ -55,6 +55,7 @@ pub const KINDS: &[(&str, Decodes)] = &[
     ("secret-key-", Vault::is_key),
     ("secret-part-", is::<Post>),
     ("secret-share-", Vault::is_share),
+    ("stations-time", is::<(u64, u64)>),
     ("voucher", is::<VoucherSignature>),
 ];
 

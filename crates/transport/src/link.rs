@@ -319,8 +319,8 @@ impl Link {
         } else {
             info!(reach = %shared.settings.reach, peer = self.name(), "disconnected: {why}");
         }
-        let is_a_stations =
-            !self.is_caller() && !(shared.settings.listens && self.dialler.is_some());
+        let is_between_witnesses = shared.settings.listens && self.dialler.is_some();
+        let is_a_stations = !self.is_caller() && !is_between_witnesses;
         match ending {
             Ending::Silence if is_a_stations && session.can_lie_dormant() => {
                 self.dormant = Some(Dormant::new(session))

@@ -203,3 +203,11 @@ fn stations_whose_handshakes_failed_in_a_crowd_do_not_sit_out_their_wait() {
     (0..3).for_each(|_| _ = basin.run_epoch());
     assert!(basin.connections() >= REACHES * STATIONS * 99 / 100);
 }
+
+#[test]
+#[should_panic(expected = "stations are still out")]
+fn known_issue_a_crowd_is_back_in_two_epochs_on_a_link_that_carries_little_more_than_its_epochs() {
+    let mut basin = Basin::new(30.0);
+    (0..2).for_each(|_| _ = basin.run_epoch());
+    assert!(basin.run_epoch().served == REACHES * STATIONS, "stations are still out");
+}

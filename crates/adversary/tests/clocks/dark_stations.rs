@@ -53,20 +53,54 @@ fn restart_the_witnesses_in_the_dark(world: &mut World) -> Vec<NodeId> {
     dark
 }
 
-/// A limit (docs/guarantees.md#limits): witnesses that start a year ahead, and hear only liars, see just
-/// the same.
-#[test]
-fn t2_witnesses_that_all_restart_in_the_dark_mark_the_epochs_only_once_the_stations_are_back() {
-    let mut world = World::signing(Plan::of(5, 4));
-    restart_the_witnesses_in_the_dark(&mut world);
+/// Whether every witness has marked these epochs missed before the stations are back, as all must after.
+fn marks_in_the_dark(mut world: World) -> bool {
+    world.run_epochs(GRACE_EPOCHS);
     let dark = world.run_epochs(6);
-    let all_say = |world: &World, outcome| {
-        world.nodes().iter().all(|node| dark.clone().all(|epoch| node.outcome(epoch) == outcome))
+    world.run_for_ms(1000);
+    let says_missed = |world: &World, id| {
+        dark.clone().all(|epoch| world.node(id).outcome(epoch) == Some(Outcome::Missed))
     };
-    assert!(all_say(&world, None), "the limit is gone");
+    let is_marked = world.ids(Role::Witness).into_iter().all(|id| says_missed(&world, id));
     world.heal();
     world.run_for_ms(30_000);
-    assert!(all_say(&world, Some(Outcome::Missed)));
+    assert!((0..world.nodes().len()).all(|id| says_missed(&world, id)));
+    is_marked
+}
+
+#[test]
+fn t2_witnesses_that_all_restart_in_the_dark_go_on_marking_the_epochs() {
+    let mut world = World::signing(Plan::of(5, 4));
+    restart_the_witnesses_in_the_dark(&mut world);
+    world.run_epochs(50);
+    world.ids(Role::Witness).into_iter().for_each(|id| world.restart(id));
+    assert!(marks_in_the_dark(world));
+}
+
+#[test]
+fn t2_witnesses_that_all_restart_in_the_dark_on_fast_clocks_mark_nothing() {
+    let mut world = World::signing(Plan::of(5, 4));
+    restart_the_witnesses_in_the_dark(&mut world);
+    let witnesses = world.ids(Role::Witness);
+    witnesses.iter().for_each(|&id| world.crash(id));
+    crate::fast_witnesses::set_ahead(&mut world, &witnesses, 2);
+    witnesses.iter().for_each(|&id| world.start(id));
+    let dark = world.run_epochs(8);
+    assert!(dark.into_iter().all(|epoch| world.node(witnesses[0]).outcome(epoch).is_none()));
+}
+
+/// A reboot voids the saved time. Witnesses that start a year ahead, and hear only liars, see just the same.
+#[test]
+#[should_panic(expected = "the epochs are unknown")]
+fn known_issue_witnesses_that_all_reboot_in_the_dark_go_on_marking_the_epochs() {
+    let mut world = World::signing(Plan::of(5, 4));
+    restart_the_witnesses_in_the_dark(&mut world);
+    for id in world.ids(Role::Witness) {
+        let mut disk = world.node(id).disk.clone();
+        disk.values.retain(|label, _| label.0 != "stations-time");
+        world.restart_on(id, disk);
+    }
+    assert!(marks_in_the_dark(world), "the epochs are unknown");
 }
 
 /// Liars spoil the first answers about the time, and one witness is of no help.

@@ -90,3 +90,10 @@ fn t2_a_jump_is_seen_before_the_first_outcome_after_a_start() {
         assert_no_harm_is_left(world);
     }
 }
+
+/// One bad time server looks the same.
+#[test]
+#[should_panic(expected = "the reach has stopped")]
+fn known_issue_the_reach_goes_on_by_itself_after_every_clock_is_rightly_set_ahead() {
+    assert!(signs_an_hour_ahead(&mut jumped(HOUR_EPOCHS)), "the reach has stopped");
+}

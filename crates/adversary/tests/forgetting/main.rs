@@ -208,13 +208,15 @@ fn stations_gone() -> (World, Epoch) {
 
 /// That is one fault more than a reach bears, and any of the three may know of a later record.
 #[test]
-fn limit_restarted_witnesses_enact_no_swap_until_a_quorum_of_stations_has_answered() {
+#[should_panic(expected = "no swap is enacted")]
+fn known_issue_restarted_witnesses_enact_a_swap_before_a_quorum_of_stations_has_answered() {
     let (mut world, _) = stations_silent();
     let incoming = world.add_node(Role::Station);
-    assert_eq!(world.swap(0, incoming, MINUTE_MS), None);
+    let swapped = world.swap(0, incoming, MINUTE_MS);
     assert!(world.level_mm(world.epoch() - 1).is_some());
     world.heal_network();
     assert!(world.run_until(MINUTE_MS, World::is_at_rest));
+    assert!(swapped.is_some(), "no swap is enacted");
 }
 
 #[test]

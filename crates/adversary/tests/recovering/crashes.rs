@@ -7,10 +7,10 @@ use basin_protocol::statement::encode;
 
 use super::*;
 
-/// One seat stays empty, so every epoch needs the witness that was reinstalled. If that has saved the
-/// roster and not its mark, it goes on abstaining, and says what frees it.
+/// One seat stays empty, so every epoch needs the witness that was reinstalled. That may have saved the
+/// roster and not its mark.
 #[test]
-fn o14_a_reinstalled_witness_that_crashes_as_the_recovery_takes_hold_needs_a_second_one_at_worst() {
+fn o14_a_reinstalled_witness_that_crashes_as_the_recovery_takes_hold_needs_no_second_one() {
     for (actions, seed) in (0..10).flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
         let [lost, reinstalled, other, _] = WITNESSES;
         let mut world = World::signing(Plan::of(STATIONS, 4).seed(seed));
@@ -25,14 +25,29 @@ fn o14_a_reinstalled_witness_that_crashes_as_the_recovery_takes_hold_needs_a_sec
         [reinstalled, other].into_iter().for_each(|id| _ = world.order(id, order.clone()));
         assert!(world.run_until(1000, |it| !it.node(reinstalled).is_up()));
         world.start(reinstalled);
-        if !world.run_until(MINUTE_MS, |it| it.level_mm(it.epoch()).is_some()) {
-            assert!(world.warns(reinstalled, "basin recover"));
-            let evidence = world.collect_evidence();
-            let mut second = world.sign_recovery(&evidence, &[(lost, None)]).unwrap();
-            world.carry_out(&mut second).unwrap();
-        }
+        let signs = world.run_until(MINUTE_MS, |it| it.level_mm(it.epoch()).is_some());
+        assert!(signs, "after {actions} actions, with seed {seed}");
         assert_signs(&mut world);
     }
+}
+
+/// Its countersignature lies on that disk, and it cannot tell what it has voted on since.
+#[test]
+#[should_panic(expected = "the reach signs no more")]
+fn known_issue_a_reinstalled_witness_that_is_emptied_after_it_countersigns_needs_no_second_recovery()
+ {
+    let ([lost, emptied, ..], mut world) = (WITNESSES, signing());
+    world.switch_off(lost);
+    world.restart_after(emptied, Loss::Reinstalled, Default::default());
+    world.run_epochs(4);
+    let evidence = world.collect_evidence();
+    let mut recovery = world.sign_recovery(&evidence, &[(lost, None)]).unwrap();
+    WITNESSES[1..].iter().for_each(|&id| world.countersign(id, &mut recovery).unwrap());
+    world.restart_on(emptied, Default::default());
+    let order = encode(&Order::Amend(recovery.amendment));
+    WITNESSES[1..].iter().for_each(|&id| _ = world.order(id, order.clone()));
+    world.run_for_ms(MINUTE_MS);
+    assert_signs(&mut world);
 }
 
 /// Two witnesses are destroyed so long into a list that swaps two stations and a third witness.

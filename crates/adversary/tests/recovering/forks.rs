@@ -4,6 +4,7 @@
 use basin_adversary::sim::{Disk, Loss};
 use basin_protocol::log::{self, Confirmation, Erasure, KeyPost, Post};
 use basin_protocol::orders::Order;
+use basin_protocol::roster::Change;
 use basin_protocol::seats::Seat;
 use basin_protocol::statement::{Signatures, Statement};
 use basin_protocol::wire::Message;
@@ -193,4 +194,27 @@ fn o14_shares_of_a_dropped_roster_go_with_the_next_erasure() {
     assert_eq!(world.generation(), 1);
     assert_history_is_whole(&mut world);
     assert_one_sharing(&world);
+}
+
+/// Whether a station that was off on a dead branch takes part again, if the live one has made so many rosters.
+fn leaves_a_branch_that_parted(rosters_ago: u64) -> bool {
+    let mut world = signing();
+    fork(&mut world, LAST_STATION, |world| {
+        let list =
+            world.sign_list(vec![Change::ToleranceMm(Some(777)).into()], [].into(), MINUTE_MS);
+        world.hand_in(&Order::List(list));
+        world.run_epochs(8);
+    });
+    world.switch_off(OF_THE_DEAD);
+    enact_rosters(&mut world, rosters_ago);
+    world.run_recovery(&[OF_THE_DEAD]);
+    world.start(LAST_STATION);
+    world.run_until(2 * MINUTE_MS, |it| it.holds_share(LAST_STATION))
+}
+
+#[test]
+#[should_panic(expected = "it stays on its branch")]
+fn known_issue_a_node_leaves_a_branch_that_parted_over_eight_rosters_before_the_recovery() {
+    assert!(leaves_a_branch_that_parted(8));
+    assert!(leaves_a_branch_that_parted(9), "it stays on its branch");
 }

@@ -9,6 +9,7 @@ use crate::log::Post;
 use crate::machine::{Action, Severity};
 use crate::offence::Offence;
 use crate::resumption::{Answer, Question, Request, judge};
+use crate::roster::Recovery;
 use crate::statement::{Signed, decode};
 use crate::station::Station;
 use crate::verdict::Verdict;
@@ -72,8 +73,7 @@ impl Node {
     /// The node has just learned of a recovery.
     pub(super) fn take_hold(&mut self, turn: &mut Turn) {
         let number = self.known.rosters.newest().recovery();
-        // A witness that is reinstalled later learns of the recovery again, and has forgotten anew.
-        if self.known.log.countersigned().is_some_and(|it| it.number == number) {
+        if self.has_countersigned_the_last_recovery() {
             self.known.recovery.make_whole();
         }
         self.drop_other_branches(turn);
@@ -81,6 +81,24 @@ impl Node {
         self.station.iter_mut().for_each(Station::on_recovery);
         let text = format!("recovery {number} has taken hold, and the log resumes from it");
         turn.actions.push(Action::Notice(Severity::Warning, text));
+    }
+
+    /// A witness that is reinstalled later learns of the recovery again, and has forgotten anew.
+    fn has_countersigned_the_last_recovery(&self) -> bool {
+        let Knowledge { rosters, log, .. } = &self.known;
+        log.countersigned().is_some_and(|it| it.number == rosters.newest().recovery())
+    }
+
+    /// At a start: a crash may have come between the saving of a recovery and that of the mark.
+    pub(super) fn finish_taking_hold(&mut self) {
+        let Some((roster, recovery)) = self.known.rosters.last_recovery() else { return };
+        let (slot, log) = (Recovery::first_slot(recovery.number), &self.known.log);
+        if self.has_countersigned_the_last_recovery()
+            && log.next_slot() <= slot + 1
+            && self.known.recovery.has_lost_nothing_since(slot, roster.from_epoch)
+        {
+            self.known.recovery.make_whole();
+        }
     }
 
     /// Also at each start, since the rosters may be newer than the disk, and a crash can undo an erasure.

@@ -216,6 +216,15 @@ impl Recovery {
         self.restore_the_log(0);
     }
 
+    /// Whether its mark shows that it has lost no lock from this slot of the log on, or from this epoch on.
+    pub fn has_lost_nothing_since(&self, slot: u64, epoch: Epoch) -> bool {
+        let has_its_mark =
+            self.mark.standing != Standing::UNDATED && self.mark.forgotten_before == 0;
+        has_its_mark
+            && self.lacking_slots_before <= slot
+            && !self.lacks_a_lock_on(Span { first: epoch, last: Epoch::MAX })
+    }
+
     /// Acts on the answers so far, and greets the witnesses again if it needs more. Returns when it must
     /// next be called, if nothing happens before.
     pub fn review(&mut self, at: Situation) -> Option<u64> {

@@ -19,8 +19,9 @@ use std::sync::Arc;
 use basin_reading::{Epoch, Member, NodeKey, Roster};
 use serde::{Deserialize, Serialize};
 
+use super::remembered::Remembered;
 use super::{OwnClock, carried};
-use crate::machine::{Now, Saved};
+use crate::machine::{Action, Now, Saved};
 use crate::statement::{Signed, Statement};
 
 /// A witness's word that this Unix time has come. It names no roster, and anybody can pass it on.
@@ -69,6 +70,7 @@ impl Claims {
 
 pub struct Clocks {
     pub own: OwnClock,
+    remembered: Remembered,
     me: NodeKey,
     period_ms: u64,
     peers: BTreeMap<NodeKey, Claims>,
@@ -84,7 +86,8 @@ impl Clocks {
     pub fn new(me: NodeKey, period_ms: u64, saved: &Saved, now: Now) -> Self {
         let own = OwnClock::new(period_ms, saved, now);
         let (peers, askers, wanted, words) = Default::default();
-        Self { own, me, period_ms, peers, askers, wanted, words }
+        let remembered = Remembered::load(saved, now, period_ms);
+        Self { own, remembered, me, period_ms, peers, askers, wanted, words }
     }
 
     pub fn set_peers(&mut self, peers: impl Iterator<Item = NodeKey>) {
@@ -263,10 +266,16 @@ impl Clocks {
     }
 
     /// T2: the latest time that an honest station's clock has reached. For a station that it has not
-    /// heard since it started, a witness takes the other witnesses' word. If its own clock has jumped, it
-    /// counts no station whose clock has too.
+    /// heard since it started, a witness takes the other witnesses' word, or the time that it has saved. If
+    /// its own clock has jumped, it counts no station whose clock has too.
     pub fn borne_out_ms(&self, now: Now, roster: &Roster) -> u64 {
         reached_by(roster.quorum().one_honest(), self.station_clocks_ms(now, roster))
+    }
+
+    /// T2: saves that time, unless it is the one that is saved.
+    pub fn remember(&mut self, now: Now, roster: &Roster) -> Option<Action> {
+        let unix_ms = Some(self.borne_out_ms(now, roster)).filter(|it| *it > 0)?;
+        self.remembered.update(Now { unix_ms: unix_ms.min(now.unix_ms), ..now }, self.period_ms)
     }
 
     /// T2: whether [`Self::borne_out_ms`] has reached this time. That is asked at every report.
@@ -277,7 +286,8 @@ impl Clocks {
 
     fn station_clocks_ms<'a>(&'a self, now: Now, roster: &'a Roster) -> impl Iterator<Item = u64> {
         let vouched = self.of(&roster.witnesses).filter_map(|it| Some(carried(it?.vouched?, now)));
-        let hearsay_ms = reached_by(roster.witness_quorum().one_honest(), vouched);
+        let hearsay_ms = reached_by(roster.witness_quorum().one_honest(), vouched)
+            .max(self.remembered.time_ms(now));
         let shown = move |it: Option<&Claims>| it?.shown_ms(now);
         let has_jumped = self.own.has_jumped(now);
         let counts =

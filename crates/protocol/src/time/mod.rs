@@ -13,6 +13,7 @@
 
 mod clocks;
 mod own_clock;
+mod remembered;
 mod reporter;
 mod reservation;
 

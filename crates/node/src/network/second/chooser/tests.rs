@@ -118,3 +118,10 @@ fn a_broken_second_link_is_found_while_it_is_idle() {
     assert_eq!((scene.run([4, 0], 3600.0), scene.chooser.has_failed_test()), (vec![], true));
     assert_eq!((scene.run([4, 4], 61.0), scene.chooser.has_failed_test()), (vec![], false));
 }
+
+#[test]
+#[should_panic(expected = "it stays on the slow link")]
+fn known_issue_a_station_leaves_a_first_link_that_is_too_slow_for_its_epochs() {
+    let mut scene = Scene { round_trips: [100 * STEP, 2 * STEP], ..Scene::settled() };
+    assert!(!scene.run([4, 4], 60.0).is_empty(), "it stays on the slow link");
+}
