@@ -85,19 +85,19 @@ impl Node {
 
     /// A witness that is reinstalled later learns of the recovery again, and has forgotten anew.
     fn has_countersigned_the_last_recovery(&self) -> bool {
-        let Knowledge { rosters, log, .. } = &self.known;
-        log.countersigned().is_some_and(|it| it.number == rosters.newest().recovery())
+        let number = self.known.rosters.newest().recovery();
+        self.known.log.countersigned().is_some_and(|it| it.number == number)
     }
 
     /// At a start: a crash may have come between the saving of a recovery and that of the mark.
     pub(super) fn finish_taking_hold(&mut self) {
         let Some((roster, recovery)) = self.known.rosters.last_recovery() else { return };
-        let (slot, log) = (Recovery::first_slot(recovery.number), &self.known.log);
-        if self.has_countersigned_the_last_recovery()
-            && log.next_slot() <= slot + 1
-            && self.known.recovery.has_lost_nothing_since(slot, roster.from_epoch)
-        {
-            self.known.recovery.make_whole();
+        let slot = Recovery::first_slot(recovery.number);
+        let may_be_unfinished =
+            self.has_countersigned_the_last_recovery() && self.known.log.next_slot() <= slot + 1;
+        let own = &mut self.known.recovery;
+        if may_be_unfinished && own.has_lost_nothing_since(slot, roster.from_epoch) {
+            own.make_whole();
         }
     }
 
