@@ -224,3 +224,17 @@ fn a_witness_with_a_slow_disk_says_that_it_does_not_vote() {
     assert!(!decode::<Signed<HealthReport>>(&report).unwrap().statement.votes);
     assert!(world.warns(A, "syncs too slowly") && says_that_it_votes(&mut world, A));
 }
+
+#[test]
+fn o5_a_move_that_waits_for_a_quorum_does_not_hold_up_a_dead_witnesss_replacement() {
+    let mut world = World::signing(Plan::of(5, 4));
+    world.switch_off(A);
+    world.run_epochs(4);
+    let (member, peer) = (world.node(B).member.key, "new:1".to_owned());
+    let moved = Change::Readdress { member, http: peer.clone(), peer };
+    let changes = [moved, add_witness(&mut world), Change::RemoveWitness(world.node(A).member.key)];
+    let steps = Step::sequence(world.roster(), changes);
+    send(&mut world, steps);
+    see_through(&mut world, 2 * MINUTE_MS);
+    assert!(matches!(world.steps()[0], StepState::Enacted { generation: 3, .. }));
+}

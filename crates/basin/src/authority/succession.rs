@@ -106,7 +106,10 @@ impl Succession {
         };
         for (generation, change) in register.changes().take_while(|(it, _)| *it > planned_at) {
             let origin = courier.roster(generation)?.amendment.as_ref().and_then(|it| it.origin());
+            // A `cancel` that knew of nothing to take back can only be meant for unsent orders.
             let was_to_be_killed = self.planned_after == Some(ALL_LISTS)
+                && self.taken_back.is_empty()
+                && self.spared.is_none()
                 && origin.is_some_and(|(number, _)| number < list.number);
             ensure!(
                 !(was_to_be_killed || self.taken_back.contains(change))

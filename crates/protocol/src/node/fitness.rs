@@ -8,6 +8,7 @@ use std::fmt;
 
 use basin_reading::{NodeKey, Roster, WitnessQuorum};
 
+use crate::roster::Change;
 use crate::view::View;
 
 /// Claims of the time can wait so long on a busy machine, however small Δ is.
@@ -53,6 +54,32 @@ impl Fitness {
             .or(self.is_disk_slow.then_some(Unfit::SlowDisk))
     }
 
+    /// A living witness may move or leave only if this one and the others that it hears are a working
+    /// quorum without it. A reach of one or two has none to spare anyway.
+    ///
+    /// One word serves all the `changes` that are in turn. So it is not withheld if another of them needs
+    /// it: that may be the very step that mends the quorum.
+    pub fn allows(&self, view: View, changes: &[Change]) -> bool {
+        let roster = view.known.rosters.newest();
+        let hears = |key: &NodeKey| view.known.clocks.hears(view.now, key);
+        let can_do_without = |away: &NodeKey, seats: usize| {
+            let others = roster.witnesses.iter().filter(|it| it.key != *away);
+            let heard = others.clone().filter(|it| hears(&it.key)).count();
+            let needed = WitnessQuorum::of(seats).settling().min(others.count());
+            !hears(away) || (heard >= needed && self.fault(view, roster).is_none())
+        };
+        let verdict = |change: &Change| match change {
+            Change::RemoveWitness(it) => Some(can_do_without(it, roster.witnesses.len() - 1)),
+            Change::Readdress { member, .. } => {
+                roster.witness_seat(member).map(|_| can_do_without(member, roster.witnesses.len()))
+            }
+            Change::AddWitness(newcomer) => hears(&newcomer.key).then_some(true),
+            Change::WireVersion(_) => Some(true),
+            _ => None,
+        };
+        changes.iter().filter_map(verdict).max().unwrap_or(true)
+    }
+
     /// Links outlive a move, until any hiccup ends them. From the move's date a station dials only
     /// the new address, so only a link that has come up since shows that the witness is there.
     pub fn is_at_an_old_address(&self, view: View, roster: &Roster) -> bool {
@@ -87,19 +114,6 @@ pub(super) fn clock_fault(View { now, known, .. }: View, roster: &Roster) -> Opt
     let findings = [(later, Unfit::ClockBehind), (earlier, Unfit::ClockAhead)];
     let needed = roster.witness_quorum().one_honest();
     findings.into_iter().find(|(clocks, _)| clocks.len() >= needed).map(|(_, fault)| fault)
-}
-
-/// Whether this witness and the others that it hears are a working quorum while that one moves, or once
-/// it is removed. To lose a dead one costs nothing, and a reach of one or two has none to spare anyway.
-pub(super) fn can_do_without(view: View, own: &Fitness, away: &NodeKey, is_removed: bool) -> bool {
-    let (View { now, known, .. }, roster) = (view, view.known.rosters.newest());
-    if roster.witness_seat(away).is_none() || !known.clocks.hears(now, away) {
-        return true;
-    }
-    let others = roster.witnesses.iter().filter(|it| it.key != *away);
-    let heard = others.clone().filter(|it| known.clocks.hears(now, &it.key)).count();
-    let quorum = WitnessQuorum::of(roster.witnesses.len() - usize::from(is_removed));
-    heard >= quorum.settling().min(others.count()) && own.fault(view, roster).is_none()
 }
 
 /// Stations dial a witness, so this shows that they can reach it.

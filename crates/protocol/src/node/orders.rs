@@ -2,7 +2,7 @@
 
 use basin_reading::Epoch;
 
-use super::fitness::{can_do_without, clock_fault, hears_the_stations};
+use super::fitness::{clock_fault, hears_the_stations};
 use super::{Node, Turn, of_log};
 use crate::enactment::Review;
 use crate::log::Post;
@@ -87,17 +87,7 @@ impl Node {
                 can_vote(view)
                     && (hears_the_stations(view, roster) || are_stations_dark(view))
                     && !self.health.fitness.is_at_an_old_address(view, roster)
-                    && changes_in_turn(view).iter().all(|change| match change {
-                        Change::RemoveWitness(it) | Change::Readdress { member: it, .. } => {
-                            can_do_without(
-                                view,
-                                &self.health.fitness,
-                                it,
-                                matches!(change, Change::RemoveWitness(_)),
-                            )
-                        }
-                        _ => true,
-                    })
+                    && self.health.fitness.allows(view, &changes_in_turn(view))
             }
         };
         can_work && view.known.recovery.greeting.has_heard_witnesses(roster)

@@ -258,3 +258,10 @@ fn an_older_plan_does_not_call_a_disk_guarded_again() {
     let send = |now| succession.check_before(&register(), now, &List { number: 3, ..list.clone() });
     assert!(send(&before).is_ok() && send(&later).is_err());
 }
+
+#[test]
+fn a_cancellation_that_has_stopped_its_step_is_not_late_for_another() {
+    let enacted = Courier::unasked(amended(eviction()).into(), Default::default());
+    let Draft { list, succession, .. } = plan(&waiting(&[Change::DeltaMs(100)]), &[Action::Cancel]);
+    succession.check_after(&enacted, 0, &list).unwrap();
+}
