@@ -125,15 +125,20 @@ fn a_stuck_gauge_cannot_hide_behind_a_right_measurement_now_and_then() {
 
 #[test]
 fn what_a_gauge_reported_before_it_was_calibrated_does_not_count_against_it() {
+    assert_eq!(calibrated_for(3 * Page::EPOCHS).verdict(), "sound");
+    assert!((1..3 * Page::EPOCHS).step_by(10).all(|it| calibrated_for(it).fault().is_none()));
+}
+
+fn calibrated_for(epochs: u64) -> Score {
     let stations: Vec<_> = (0..11).map(|seat| NodeKey([seat; 32])).collect();
     let (mut logbook, end) = (Logbook::default(), 6 * Page::EPOCHS);
     for epoch in 0..end {
-        let is_calibrated = epoch >= end / 2;
+        let is_calibrated = epoch >= end - epochs;
         logbook.use_tables(&is_calibrated.then_some((stations[0], [1; 32])).into_iter().collect());
         let levels_mm = [if is_calibrated { 3000 } else { 4500 }].into_iter().chain([3000; 10]);
         logbook.note(epoch, 3000, stations.iter().copied().zip(levels_mm.map(Some)));
     }
-    assert_eq!(logbook.review(end, &stations, None).unwrap().scores()[0].verdict(), "sound");
+    logbook.review(end, &stations, None).unwrap().scores()[0]
 }
 
 #[test]

@@ -36,7 +36,7 @@ fn a_record_takes_a_quorum_of_precommits_and_never_moves_the_reader_back() {
 #[test]
 fn k4_no_record_changes_or_forgets_the_key() {
     let mut reach = Reach::founded(4);
-    let other = Founding { key: station(0).key().0, first_epoch: EPOCH };
+    let other = Founding { key: station(0).key().0, first_epoch: reach.first_epoch() };
     for founding in [Some(other), None] {
         let head = head(&reach, 0, |state| state.founding = founding);
         assert_eq!(takes(&mut reach, head), Ok(false));

@@ -155,7 +155,7 @@ fn c2_a_lock_counts_before_the_roster_that_its_record_names() {
 /// Nobody attacks. The authority sets a Δ that is shorter than a hop, and then sets it back.
 #[test]
 fn c3_a_delta_that_is_too_short_can_be_taken_back() {
-    for delta_ms in [100, 9] {
+    for delta_ms in [100, 9, 2] {
         let mut world = World::unfounded(5, 4);
         world.found();
         world.run_for(4 * PERIOD_MS);
