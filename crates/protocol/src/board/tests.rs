@@ -29,6 +29,20 @@ fn b2_a_post_is_offered_to_its_audience_until_each_answers_and_again_after_a_res
 }
 
 #[test]
+fn b3_a_new_post_is_offered_again_soon_though_old_offers_are_unanswered() {
+    let (mut board, rosters, new) = (board(), rosters(4, 4), (8, Digest([8; 32])));
+    board.insert(0, NAME, ());
+    board.offer(0, rosters.newest(), NAME, &PEERS[..1]);
+    let now_ms = 10 * PERIOD_MS;
+    (0..=10).for_each(|period| drop(board.flush(period * PERIOD_MS, rosters.newest())));
+    board.insert(now_ms, new, ());
+    board.offer(now_ms, rosters.newest(), new, &PEERS[..1]);
+    board.flush(now_ms, rosters.newest());
+    let again = board.flush(now_ms + 2 * DELTA_MS, rosters.newest());
+    assert!(matches!(&again[..], [(_, Message::Offer(names))] if names.contains(&new)));
+}
+
+#[test]
 fn b3_one_offerer_is_asked_and_one_that_withholds_costs_two_deltas() {
     let (mut board, rosters) = (board(), rosters(4, 4));
     let mut offer = |now_ms, peer: usize| {

@@ -31,7 +31,8 @@ async fn without_the_first_epoch_a_server_that_the_witnesses_answer_denies_no_op
     node.serve();
     node.archive.publish_status(Status { is_outside: true, ..Status::default() });
     node.meet_witnesses();
-    for path in [format!("epochs/{now}"), format!("epochs?from={now}&to={now}")] {
+    let up_to = |last| format!("epochs?from={now}&to={last}");
+    for path in [format!("epochs/{now}"), up_to(now), up_to(now + 2)] {
         assert_eq!(get(&node, &path).await.status, 503, "{path}");
     }
     assert_eq!(get(&node, &format!("epochs/{}", now + 2)).await.status, 404);
