@@ -162,6 +162,7 @@ fn c3_a_delta_that_is_too_short_can_be_taken_back() {
         let mistake = world.amend_delta(delta_ms);
         world.say(0, 5..9, &mistake);
         world.run_for(6 * PERIOD_MS);
+        assert_eq!(world.rosters.newest().consensus_delta_ms, DELTA_MS);
         let correction = world.amend_delta(DELTA_MS);
         world.say(0, 5..9, &correction);
         assert!(world.run_until(90 * PERIOD_MS, |world| world.log(5).generation() == 2));
