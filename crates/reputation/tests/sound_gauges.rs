@@ -1,4 +1,5 @@
 //! Gauges that keep to what `docs/reputation.md` asks of them are not flagged.
+#![cfg(test)]
 
 use basin_reading::{NodeKey, Page, Score};
 use basin_reputation::Logbook;
