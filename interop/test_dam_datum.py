@@ -7,6 +7,7 @@ import pytest
 
 from support.dam import GOOD, OTHER_DATUM, run_dam
 from support.source import KEY_PEM, PERIOD_MS, SECRET, WITNESSES, ScriptedSource, epoch_now, reading
+from support.system import wait_for
 from support.witnesses import sign, voucher
 
 
@@ -26,6 +27,7 @@ def test_a_restart_does_not_make_a_new_datum_good(tmp_path: Path, fault: str) ->
         # No permission stops root.
         (tmp_path / "r01.voucher.json.draft").mkdir()
     expect(GOOD, 1, "NGVD29")
+    wait_for("the saved voucher", lambda: list(tmp_path.rglob(saved.name)))
     if fault == "damaged":
         saved.write_text(saved.read_text().replace("NGVD29", "NAVD88"))
     elif fault == "cut short":

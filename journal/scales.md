@@ -30,5 +30,5 @@ The first version forgot that a list can lapse with no record to say so: bug 212
 | Believe the source's word | One lying source could pass off 3 m for 103 |
 | **Ask unless reports, or the last level, put it within 100 mm** | Chosen. It costs nothing on a usual day |
 
-What is left: a change of datum that moves the level by 100 mm or less can pass until the roster or the voucher comes.
+A change of datum that moved the level by 100 mm or less still passed, until [bug 530](bug-530-small-change-of-datum.md) took the last level out of that rule.
 A relay that no quorum answers goes by the servers that it can reach, since it must still warn of a flood.

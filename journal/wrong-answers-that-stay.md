@@ -22,13 +22,16 @@ An outage or a restart [no longer ends that wait](bug-501-an-outage-used-up-the-
 **Two readings, beside two lying witnesses.** A, B and C must sign while D is dead, and A, B and D while C is. If A and B lie and the honest are cut apart, both happen at once.
 
 **Stations that slept through the swaps, and hear only the thief.** They hear three witnesses that they know, as after a blackout with one dead, when they must sign. They can also take a false `missed`.
-Asking their relays first would force the thief to cut those off too. That would help where the honest witnesses are away by accident, and was not built.
+They [ask their relays first](bug-533-station-trusted-former-witnesses-first.md), so the thief must cut those off too.
 
-**Snapshots.** Two witnesses restart while a third is silent. They may have lost nothing, or have been put back from before a record or a permit that only the third holds.
+**Disk images.** A restore from copied files [is seen](seeing-a-restore.md), but one from an image is not. Two witnesses restart while a third is silent. They may have lost nothing, or have been put back from before a record or a permit that only the third holds.
 A false `missed` also needs every signer that answers to lie or to be a snapshot. Each node that is heard is then in the very state of one that has come back from a blackout, after which outcomes are owed within 30 s, beside one silent witness and 14 silent stations.
 To say `missed` only on every witness's word would mend the snapshots and two liars' false `missed`. But one dead witness would then leave every miss `unknown` until its page, and the page could be false in the same way. To demand that word only for epochs from before a restart breaks the 30 s.
 
 **A false page that is settled** may have been signed, so no other can take its place without the operator's word that a recovery carries.
+
+**A dam that was paused with all its clocks** is in the state of one whose sources are silent for a second, and that one owes its level.
+Asking the witnesses at each poll would tell them apart. But no level would then be good while no witness answers, and each poll would wait for a round trip.
 
 ## These could be mended, at a price that was not paid
 
@@ -40,13 +43,25 @@ To say `missed` only on every witness's word would mend the snapshots and two li
 To have the honest witness show the stations what was left out [was tried](trials-on-the-agreement.md), and let one lying witness make every epoch late.
 
 **A dam that starts and hears only a thief of former witnesses' keys** takes an old level for good. The group key could sign the dam's nonce once at each start. That is a new kind of signing, which anybody could ask for, and was not built.
+A dam that demanded it would also show no level of a reach that has not been upgraded, and one that did not would take the thief for such a reach.
+To distrust the witnesses whenever the dam's own clock is ahead would break the promise that its clock need not be right.
 
 **A stolen key of the authority, and two former witnesses' keys,** make a recovery for a node that has missed the change of key. The node could demand countersigners from its own newest roster.
 But a true recovery from a fork may lack those, and the node would then stay on the dead branch for good. It was not built.
 
 **Three lying witnesses make up shares** for a sharing that never signs. Signed excerpts would stop that, but those three can stop every new sharing anyway, and the older one stays.
 
-**An old voucher** makes a false `bound_mm` verify, if over 14 keys of its roster are stolen. A reading's signed text names no roster and must not change, so it would take a new signed statement of when each roster ended. It has no test.
+**An old voucher** makes a false `bound_mm` verify, if over 14 keys of its roster are stolen. A reading's signed text names no roster and must not change, so it would take a new signed statement of when each roster ended.
+A page's scorecard does list the stations' keys. But it comes six minutes after a dam needs the bound, and the files of reports that users hold have no pages.
 
 **A fork that is never recovered** can leave a key on a disk that opens an erased sharing, since a station erases only by its own branch. **A forged branch** still counts in a recovery's evidence if it forks after the last erasure that all stations confirmed.
-**A reinstalled witness** still passes for new on a clock from before its roster, or without its pinned key in a reach's first six minutes if the newest record lacks its vote. These have no test.
+To judge the branches by an erasure with only 16 confirmations would close more of that. But 14 of those may be lies, so in a true fork liars could then pick the branch whose sharing they can hold back.
+
+**A lost page.** If no survivor gets a page's entry from the stations, a recovery makes that page anew, and its scorecard can differ. Stations could put the entry in their answer to the survey, which changes that message.
+
+**A founding witness that is reinstalled** without its pinned key, in a reach's first six minutes, passes for a late founder if the newest record lacks its vote. Its peers could say that they have met it, which takes a new message.
+
+**Two keys at a founding.** Two lying witnesses settle two results while the honest two are apart. A station could wait for 23 founders' signatures on the result, since two such sets share an honest station.
+Eight silent founders would then stop a founding that the authority may order without 14.
+
+The remedies in this section from the dam's onwards were weighed by reasoning, and none was built.

@@ -125,16 +125,22 @@ fn c5_a_copy_from_before_a_reinstall_is_known_to_be_old() {
     assert!(world.warns(id, "has forgotten its votes"));
 }
 
-#[test]
-fn c5_stations_on_old_disks_do_not_speak_for_an_epoch() {
+/// The witnesses and two signers come back on old disks, and the other four signers are away.
+fn signers_on_old_disks(loss: Loss) -> (World, Epoch) {
     let mut world = World::signing(Plan::of(10, 4));
     let backup = copies(&world, &[0, 1, 10, 11, 12, 13]);
     (6..10).for_each(|id| world.crash(id));
     let epoch = world.run_epochs(3).start + 1;
     assert!(world.level_mm(epoch).is_some());
     (0..14).for_each(|id| world.crash(id));
-    backup.into_iter().for_each(|(id, copy)| world.restart_on(id, copy));
+    backup.into_iter().for_each(|(id, copy)| world.restart_after(id, loss, copy));
     (6..10).for_each(|id| world.start(id));
+    (world, epoch)
+}
+
+#[test]
+fn c5_stations_on_old_disks_do_not_speak_for_an_epoch() {
+    let (mut world, epoch) = signers_on_old_disks(Loss::PutBack);
     world.run_epochs(8);
     assert_eq!(deniers(&world, epoch), [0; 0], "they call a signed epoch missed");
 }

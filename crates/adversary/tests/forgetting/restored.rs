@@ -2,19 +2,11 @@
 
 use super::*;
 
-/// The other four signers are away.
 #[test]
 fn c5_witnesses_and_signers_that_are_restored_deny_no_reading() {
-    let mut world = World::signing(Plan::of(10, 4));
-    let backup = copies(&world, &[0, 1, 10, 11, 12, 13]);
-    (6..10).for_each(|id| world.crash(id));
-    let epoch = world.run_epochs(3).start + 1;
-    assert!(world.level_mm(epoch).is_some());
-    (0..14).for_each(|id| world.crash(id));
-    backup.iter().for_each(|(id, copy)| world.restart_after(*id, Loss::Restored, copy.clone()));
-    (6..10).for_each(|id| world.start(id));
+    let (mut world, epoch) = signers_on_old_disks(Loss::Restored);
     world.run_epochs(4);
-    backup.iter().for_each(|(id, _)| world.restart(*id));
+    (0..2).chain(10..14).for_each(|id| world.restart(id));
     let last = world.run_epochs(Page::EPOCHS + 6).end - 1;
     assert_eq!(deniers(&world, epoch), [0; 0], "they call a signed epoch missed");
     assert!(world.level_mm(last).is_some());

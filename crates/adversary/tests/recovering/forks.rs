@@ -135,8 +135,8 @@ fn k6_one_station_cannot_end_the_only_branch_with_an_erasure_that_it_has_kept_ba
 }
 
 /// The dead branch has six rosters, and calls epochs missed under them. The last station draws a key there.
-#[test]
-fn o14_a_recovery_drops_the_rosters_the_proofs_and_the_secrets_of_a_dead_branch() {
+/// The live branch then erases its old shares without that station. Returns the key.
+fn key_on_a_dead_branch() -> (World, KeyPost) {
     let mut world = signing();
     let posted = world.tap(|letter, message| match message {
         Message::Log(log::Message::Post(post)) if letter.from == LAST_STATION => match *post {
@@ -161,6 +161,20 @@ fn o14_a_recovery_drops_the_rosters_the_proofs_and_the_secrets_of_a_dead_branch(
     Snapshot(dead.0[..1].to_vec()).restore(&mut world);
     world.heal();
     world.run_epochs(6);
+    (world, drawn)
+}
+
+#[test]
+#[should_panic(expected = "an old secret stays")]
+fn known_issue_an_erasure_reaches_a_dead_branch_without_a_recovery() {
+    let (mut world, drawn) = key_on_a_dead_branch();
+    world.run_epochs(24);
+    assert!(world.node(LAST_STATION).disk.vault().key(&drawn).is_none(), "an old secret stays");
+}
+
+#[test]
+fn o14_a_recovery_drops_the_rosters_the_proofs_and_the_secrets_of_a_dead_branch() {
+    let (mut world, drawn) = key_on_a_dead_branch();
     assert!(world.node(LAST_STATION).disk.vault().key(&drawn).is_some());
 
     world.run_recovery(&[]);

@@ -4,6 +4,7 @@
 mod countersigning;
 mod crashes;
 mod forks;
+mod lost_page;
 mod lying_survivor;
 mod reinstalls;
 mod revealed;

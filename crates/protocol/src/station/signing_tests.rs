@@ -555,6 +555,7 @@ fn s3_a_copy_of_a_stations_memory_that_is_resumed_two_periods_later_has_no_nonce
 
 /// A copy whose clock shows no gap cannot know that it is one.
 #[test]
-fn limit_a_copy_of_a_stations_memory_that_is_resumed_at_once_reuses_a_nonce() {
-    assert_eq!(shares_under_one_nonce(1), 2);
+#[should_panic(expected = "a nonce signs twice")]
+fn known_issue_a_copy_of_a_stations_memory_that_is_resumed_at_once_reuses_no_nonce() {
+    assert!(shares_under_one_nonce(1) < 2, "a nonce signs twice");
 }
