@@ -1,6 +1,6 @@
 //! One reach as its server knows it: outcomes, pages, rosters, proofs and the owner's status.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
@@ -95,6 +95,7 @@ struct Shared {
     process_warnings: Mutex<BTreeMap<&'static str, Vec<String>>>,
     retention: Retention,
     reading_back: Mutex<ReadingBack>,
+    unlisted: Mutex<BTreeSet<Epoch>>,
     standing: Standing,
     rounds: Rounds,
     conflicts: AtomicU64,
@@ -125,6 +126,7 @@ impl Archive {
             process_warnings: Mutex::default(),
             retention: Retention::default(),
             reading_back: Mutex::default(),
+            unlisted: Mutex::default(),
             standing: Standing::default(),
             rounds: Rounds::default(),
             conflicts: AtomicU64::new(0),
@@ -499,6 +501,10 @@ impl Archive {
 
     pub(crate) fn reading_back(&self) -> &Mutex<ReadingBack> {
         &self.0.reading_back
+    }
+
+    pub(crate) fn unlisted(&self) -> &Mutex<BTreeSet<Epoch>> {
+        &self.0.unlisted
     }
 
     pub(crate) fn standing(&self) -> &Standing {

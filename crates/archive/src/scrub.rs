@@ -6,13 +6,15 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use basin_reading::{Epoch, Page};
+use basin_reading::{Epoch, Outcome, Page};
 
 use crate::store::files::summary_path;
 use crate::{Archive, lock};
 
 /// A reading of the whole history counts for so long after its end.
 const READ_BACK_LASTS: Duration = Duration::from_secs(6 * 3600);
+/// As many as a witness passes on.
+const MOST_UNLISTED_READINGS: usize = 720;
 
 /// The last reading of the whole history.
 #[derive(Default, PartialEq)]
@@ -81,6 +83,7 @@ impl Archive {
         let next = self.store().scrub(epoch);
         // Reading the same epochs' pages finds their damage too, and any `missed` that they disprove.
         for signed in self.pages(next.unwrap_or(0)..=epoch) {
+            self.note_unlisted_readings(&signed.page);
             if let Err(error) = self.withdraw_misses(&signed.page) {
                 tracing::warn!(%error, "cannot withdraw a false `missed`");
             }
@@ -88,6 +91,26 @@ impl Archive {
         self.store().remember_damage();
         self.page_store().remember_damage();
         next
+    }
+
+    /// The readings that scrubbing has found, and that their pages call undecided or missed. They may have come
+    /// with a backup. Nobody else counts them as lacking, so the owner must pass them on (K8).
+    pub fn unlisted_readings(&self) -> Vec<Epoch> {
+        lock(self.unlisted()).iter().copied().collect()
+    }
+
+    fn note_unlisted_readings(&self, page: &Page) {
+        if page.undecided.is_empty() && page.missed.is_empty() {
+            return;
+        }
+        for (epoch, outcome) in page.epochs().zip(self.outcomes(page.epochs())) {
+            if outcome.and_then(Outcome::level_mm).is_some() && !page.has_reading(epoch) {
+                let mut unlisted = lock(self.unlisted());
+                if unlisted.insert(epoch) && unlisted.len() > MOST_UNLISTED_READINGS {
+                    unlisted.pop_first();
+                }
+            }
+        }
     }
 
     /// Whether it lacks an outcome from before its newest page. Without a page, the last two pages' time is left out.

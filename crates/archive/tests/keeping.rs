@@ -175,3 +175,15 @@ fn a_reopened_archive_claims_nothing_that_went_with_its_directory() {
     archive.record_page(&page_of(0)).unwrap();
     assert!(open(dir.path()).can_read_all(0..=71));
 }
+
+#[test]
+fn k8_scrubbing_finds_a_restored_reading_that_its_page_left_undecided() {
+    let (dir, mut signed) = (tempfile::tempdir().unwrap(), page_of(0));
+    signed.page.undecided = vec![5, 6];
+    let restoring = open(dir.path());
+    restoring.record_page(&signed).unwrap();
+    restoring.record(&[4, 5].map(reading)).unwrap();
+    let archive = open(dir.path());
+    archive.scrub_further().unwrap();
+    assert_eq!(archive.unlisted_readings(), [5]);
+}

@@ -327,6 +327,11 @@ pub trait Ledger {
         Damage::default()
     }
 
+    /// Readings that it has come upon, and that their pages call undecided or missed.
+    fn unlisted_readings(&self) -> Vec<Epoch> {
+        Vec::new()
+    }
+
     /// Whether it has lately read all of its history from the disk, so that any damage is a gap by now.
     /// The first question under each roster starts that reading.
     fn is_read_back(&self, _generation: u64) -> bool {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use axum::Json;
+use futures_util::future::join_all;
 use tokio::sync::Semaphore;
 
 use super::answer::{Answer, Cache, Params, Reach, Refusal, Span};
@@ -28,24 +29,23 @@ pub async fn run(archives: &[Archive]) {
     }
 }
 
-/// At a witness. It takes one reach at a time, so a disk that stalls holds one thread.
+/// At a witness. No reach waits for another's disk. Their turns are spread out, so that they share a thread.
 pub async fn save_spare_reports(archives: &[Archive]) {
     const EVERY: Duration = Duration::from_secs(1);
-    let (keepers, mut was_failing) =
-        (Vec::from_iter(archives.iter().filter(|it| it.has_spare_reports())), false);
-    while !keepers.is_empty() {
-        tokio::time::sleep(EVERY).await;
-        let mut failure = None;
-        for archive in &keepers {
-            failure =
-                aside(archive, |it| it.renew_spare_reports().err()).await.flatten().or(failure);
+    let keep_saving = |at: usize| async move {
+        let (archive, mut was_failing) = (&archives[at], false);
+        tokio::time::sleep(EVERY.mul_f64(at as f64 / archives.len() as f64)).await;
+        while archive.has_spare_reports() {
+            tokio::time::sleep(EVERY).await;
+            let failure = aside(archive, |it| it.renew_spare_reports().err()).await.flatten();
+            if let (false, Some(error)) =
+                (std::mem::replace(&mut was_failing, failure.is_some()), failure)
+            {
+                tracing::warn!(%error, "no reports are kept for relays that are away");
+            }
         }
-        if let (false, Some(error)) =
-            (std::mem::replace(&mut was_failing, failure.is_some()), failure)
-        {
-            tracing::warn!(%error, "no reports are kept for relays that are away");
-        }
-    }
+    };
+    join_all((0..archives.len()).map(keep_saving)).await;
 }
 
 /// A disk that stalls must not keep the server from answering.

@@ -119,6 +119,10 @@ impl Ledger for Overlay<'_> {
         self.archive.first_kept()
     }
 
+    fn unlisted_readings(&self) -> Vec<Epoch> {
+        self.archive.unlisted_readings()
+    }
+
     fn damage(&self) -> Damage {
         let (outcomes, before) = self.archive.damage();
         Damage { outcomes, before }

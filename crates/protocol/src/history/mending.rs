@@ -40,11 +40,15 @@ impl Mending {
     }
 
     pub fn on_restored(&mut self, epoch: Epoch) -> Action {
+        self.keep_in_mind(epoch);
+        put(Label(RESTORED_LABEL.into()), &self.restored)
+    }
+
+    fn keep_in_mind(&mut self, epoch: Epoch) {
         self.restored.insert(epoch);
         if self.restored.len() > MAX_RESTORED {
             self.restored.pop_first();
         }
-        put(Label(RESTORED_LABEL.into()), &self.restored)
     }
 
     /// K8: the readings that it has, or has just been given, of epochs that these pages leave undecided.
@@ -76,6 +80,7 @@ impl Mending {
         if !now.is_multiple_of(REPEAT_EVERY_EPOCHS) {
             return None;
         }
+        ledger.unlisted_readings().into_iter().for_each(|it| self.keep_in_mind(it));
         self.restored.retain(|&it| ledger.page(it).is_none_or(|held| !held.page.has_reading(it)));
         let restored = Vec::from_iter(self.restored.iter().copied());
         let mut windows = restored.chunks(WINDOW_EPOCHS as usize);
