@@ -1,4 +1,4 @@
-//! How much room a disk has left. A process that cannot write stops, so this is warned of early.
+//! How much room a disk has left. A reach that cannot be written stops, so this is warned of early.
 
 use std::path::Path;
 
@@ -29,7 +29,7 @@ impl DiskSpace {
     /// It has no figure, so that it stays the same while the disk fills.
     pub fn warning(self) -> Option<String> {
         self.is_low()
-            .then(|| "the disk is over 80% full, and a full disk stops this process".into())
+            .then(|| "the disk is over 80% full, and a full disk stops the readings here".into())
     }
 
     pub fn samples(self) -> [Sample; 2] {

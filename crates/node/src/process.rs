@@ -6,8 +6,9 @@ use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{self, RecvTimeoutError, Sender};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -30,9 +31,11 @@ pub fn set_limits() {
 /// Flags that signals set, before they ring the bell.
 pub struct Signals {
     /// By SIGTERM and SIGINT.
-    pub stop: Arc<AtomicBool>,
+    stop: Arc<AtomicBool>,
     /// By SIGHUP.
     pub reload: Arc<AtomicBool>,
+    /// Dropping it tells the thread which limits a stop that the node has stopped.
+    stopping: OnceLock<Sender<()>>,
 }
 
 impl Signals {
@@ -42,7 +45,26 @@ impl Signals {
             signal_hook::flag::register(signal, Arc::clone(flag))?;
             signal_hook::low_level::pipe::register(signal, bell.rope()?)?;
         }
-        Ok(Self { stop, reload })
+        Ok(Self { stop, reload, stopping: OnceLock::new() })
+    }
+
+    /// Whether the node is to stop. From then on a disk that hangs cannot keep the process alive: it ends as
+    /// in a crash, which loses nothing that it has sent or served.
+    pub fn must_stop(&self) -> bool {
+        const PATIENCE: Duration = Duration::from_secs(20);
+        let limit = || {
+            let (stopping, stopped) = mpsc::channel();
+            let watch = move || {
+                if stopped.recv_timeout(PATIENCE) == Err(RecvTimeoutError::Timeout) {
+                    tracing::error!("a disk does not answer: stopping without it");
+                    flush_log();
+                    std::process::exit(1);
+                }
+            };
+            std::thread::Builder::new().name("stopping".into()).spawn(watch).ok();
+            stopping
+        };
+        self.stop.load(Relaxed).then(|| self.stopping.get_or_init(limit)).is_some()
     }
 }
 

@@ -49,6 +49,5 @@ pub(crate) async fn cross(reach: &Arc<Reach>, server: &str) -> bool {
         return false;
     };
     let _turn = reach.turn.lock().await;
-    reach.adopt(rosters).await;
-    true
+    reach.adopt(rosters).await.is_ok()
 }

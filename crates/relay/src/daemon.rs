@@ -9,7 +9,8 @@ use std::{fs, io, process};
 
 use axum::Router;
 use basin_archive::{Archive, Request, Server};
-use basin_node::{AddressBook, Charters, Upkeep};
+use basin_node::config::opener::{LOOK_FOR_REACHES_EVERY, Opener};
+use basin_node::{AddressBook, Upkeep};
 use basin_residents::{AlertMemory, Residents};
 use futures_util::{Stream, StreamExt, stream};
 use tokio::signal::unix::{SignalKind, signal};
@@ -38,7 +39,7 @@ pub struct Relay {
     budget: Budget,
     listener: TcpListener,
     services: Services,
-    charters: Charters,
+    opener: Opener<(Arc<Reach>, PathBuf)>,
     upkeep: Upkeep,
     /// Each with the path of its charter.
     reaches: Vec<(Arc<Reach>, PathBuf)>,
@@ -46,7 +47,6 @@ pub struct Relay {
     residents: Option<basin_residents::Config>,
     alerts: AlertMemory,
     stages: Stages,
-    failures: mpsc::Receiver<RelayError>,
 }
 
 impl Relay {
@@ -57,35 +57,35 @@ impl Relay {
             .and_then(basin_archive::listen)
             .map_err(|error| RelayError::Listen { address, error })?;
         tracing::info!(address = %listener.local_addr()?, "listening");
-        let (report_failure, failures) = mpsc::channel(1);
-        let services = Services::new(REQUEST_TIMEOUT, report_failure);
+        let services = Services::new(REQUEST_TIMEOUT, drop);
+        let shared = (config.clone(), services.clone());
+        let opener = Opener::new(&config.data_dir, move |path, rosters| {
+            let (config, services) = &shared;
+            let reach = Reach::open(config, rosters, services.clone())?;
+            pins::adopt_alerts(config, reach.archive.reach());
+            Ok((reach.into(), path.into()))
+        });
         let mut relay = Self {
             config: config.clone(),
             budget: Budget::new(config.memory_mib),
             listener,
             services,
-            charters: Charters::default(),
+            opener,
             upkeep: Upkeep::default(),
             reaches: Vec::new(),
             wrap: Arc::new(|router| router),
             residents: None,
             stages: Stages::default(),
             alerts: AlertMemory::new(&config.pin_dir),
-            failures,
         };
         relay.take_in(config).map(|()| relay)
     }
 
     /// Opens the reaches of this configuration that are new, and reads the residents' file.
     fn take_in(&mut self, Config { charters, residents, .. }: &Config) -> Result<(), RelayError> {
-        self.reaches.extend(self.charters.open_new(charters, |path, rosters| {
-            let reach = Reach::open(&self.config, rosters, self.services.clone())?;
-            pins::adopt_alerts(&self.config, reach.archive.reach());
-            Ok((reach.into(), path.into()))
-        }));
-        self.charters.report(self.archives().iter());
-        self.charters.require_one().map_err(|error| RelayError::Charter(error.to_string()))?;
-        let load = |path| basin_residents::Config::load(path, &self.charters.intended());
+        let opened = self.opener.open_new(charters);
+        self.reaches.extend(opened.map_err(|error| RelayError::Charter(error.to_string()))?);
+        let load = |path| basin_residents::Config::load(path, &self.opener.intended());
         self.residents = residents.as_deref().map(load).transpose()?;
         Ok(())
     }
@@ -127,7 +127,7 @@ impl Relay {
         result
     }
 
-    /// Follows and serves on the caller's runtime, until it is dropped or a write fails.
+    /// Follows and serves on the caller's runtime, until it is dropped.
     pub async fn serve(self) -> Result<(), RelayError> {
         self.serve_and_reload(stream::pending()).await
     }
@@ -143,13 +143,16 @@ impl Relay {
         let (server, (successors, next)) = (self.server(&mut alerting)?, mpsc::unbounded_channel());
         serving.spawn(server.serve_with_successors(self.listener.try_clone()?, next));
         loop {
+            let known = self.reaches.len();
             let config = tokio::select! {
                 Some(ended) = serving.join_next() => return Ok(ended.map_err(io::Error::from)??),
-                Some(failure) = self.failures.recv() => return Err(failure),
+                opened = late_reaches(&mut self.opener) => {
+                    self.reaches.extend(opened);
+                    None
+                }
                 Some(config) = reloads.next() => Some(config),
                 () = self.stages.outdated.notified() => None,
             };
-            let known = self.reaches.len();
             if let Some(Err(error)) = config.map(|it| self.take_in(&it?)) {
                 tracing::warn!("the earlier settings stay: {error}");
             }
@@ -201,6 +204,7 @@ impl Relay {
         let fault = unwarned.map(|it| {
             format!("{} cannot be opened, and so gets no flood alerts: the log says why", it.reach)
         });
+        let fault = fault.or(self.opener.report(&self.archives()));
         reaches.iter().for_each(|it| it.archive.set_process_fault(fault.clone()));
         if let Some(settings) = settings.clone() {
             let residents = Residents::new(settings, &config.http, &self.alerts, self.archives());
@@ -228,6 +232,17 @@ impl Relay {
             }
         }))
     }
+}
+
+/// Waits until a reach that could not be opened can be, or its fault changes.
+async fn late_reaches<T: Send + 'static>(opener: &mut Opener<T>) -> Vec<T> {
+    while opener.lacks_a_reach() {
+        tokio::time::sleep(LOOK_FOR_REACHES_EVERY).await;
+        if let Some(opened) = opener.try_again() {
+            return opened;
+        }
+    }
+    std::future::pending().await
 }
 
 /// What the address means here, unless it is `http`, and a name which stands for the whole machine.

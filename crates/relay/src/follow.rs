@@ -96,6 +96,7 @@ fn status(reach: &Reach, told: &Told) -> Status {
     ];
     let mut status = Status { metrics: metrics.into(), ..Status::default() };
     status.warnings.extend(lock(&reach.unsaved).clone());
+    status.warnings.extend(reach.review_its_disk());
     let roster = reach.archive.roster_in_force();
     let (Some(_), Some(roster)) = (reach.archive.keyed(), &roster) else {
         let awaiting_founders = told.answering.difference(&told.founded).count();
@@ -160,6 +161,7 @@ pub async fn rest_after(fault: Fault, reach: &Arc<Reach>, source: &str, rest: Du
             tracing::warn!(%reach, source, %fault, "put the newest rosters beside the charter");
             sleep(SLOWEST_RETRY).await;
         }
+        Fault::Unsaved => sleep(SLOWEST_RETRY).await,
         Fault::Client(_) => {
             tracing::debug!(%reach, source, %fault, "lost a source");
             sleep(rest).await;

@@ -15,7 +15,7 @@ use basin_archive::wire::{Encoded, ProofJson};
 use basin_protocol::roster::Rosters;
 use basin_reading::GroupKey;
 use futures_util::future::join_all;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
@@ -27,7 +27,7 @@ use crate::{RelayError, mend, present, seek};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// Goes on in a thread of its own, until the process ends or a write fails.
+/// Goes on in a thread of its own, until the process ends. A write that fails is tried again later.
 pub fn keep_whole(
     archive: Archive,
     rosters: Rosters,
@@ -38,8 +38,7 @@ pub fn keep_whole(
 ) -> Result<(), RelayError> {
     let pins = Pins::open(pin_dir, archive.reach())?;
     key.iter().try_for_each(|key| pins.save_key(key))?;
-    let (failures, mut failed) = mpsc::channel(1);
-    let services = Services::new(REQUEST_TIMEOUT, failures);
+    let services = Services::new(REQUEST_TIMEOUT, on_failure);
     let services = Services { history_checks: Semaphore::new(1).into(), ..services };
     let reach = Arc::new(Reach::over(archive, rosters, pins, services)?);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -48,7 +47,6 @@ pub fn keep_whole(
             () = supervise(reach.clone()) => {}
             () = present::run(reach.clone()) => {}
             () = seek_while_behind(&reach, &relays) => {}
-            Some(error) = failed.recv() => on_failure(error),
         }
     };
     thread::Builder::new().name("leaver".into()).spawn(move || runtime.block_on(run))?;
@@ -63,6 +61,7 @@ async fn supervise(reach: Arc<Reach>) {
     let (mut tasks, mut attended) = (JoinSet::new(), BTreeMap::<String, AbortHandle>::new());
     loop {
         while tasks.try_join_next().is_some() {}
+        reach.review_its_disk();
         let sources = reach.sources();
         attended.extract_if(.., |it, _| !sources.contains(it)).for_each(|(_, task)| task.abort());
         for source in sources {

@@ -18,6 +18,7 @@ mod budget;
 pub mod client;
 mod config;
 mod daemon;
+mod disk;
 pub mod export;
 mod follow;
 pub mod in_order;

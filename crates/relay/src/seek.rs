@@ -73,7 +73,7 @@ async fn read_the_file(reach: &Arc<Reach>, path: PathBuf) {
     let read = tokio::task::spawn_blocking(move || CharterFile::load_rosters(&path)).await;
     let Ok(Ok(rosters)) = read else { return };
     let _turn = reach.turn.lock().await;
-    reach.adopt(rosters).await;
+    reach.adopt(rosters).await.ok();
 }
 
 pub(crate) async fn ask_a_server(reach: &Arc<Reach>, address: String) {
@@ -89,7 +89,8 @@ pub(crate) async fn has_all_rosters(reach: Arc<Reach>, peers: Vec<String>) -> bo
     for answer in answers {
         admit(&reach, answer).await;
     }
-    is_answered && reach.newest_roster().scope == known.scope
+    // A roster that could not be saved has not been taken.
+    is_answered && reach.review_its_disk().is_none() && reach.newest_roster().scope == known.scope
 }
 
 /// What the server says are the next rosters, if it answers.

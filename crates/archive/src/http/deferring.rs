@@ -141,7 +141,9 @@ pub fn with_gaps_if(has_gaps: bool, mut response: Response) -> Response {
 /// The reaches that a relay should serve, and cannot.
 pub fn unopened(api: &Api) -> Vec<Option<ReachId>> {
     let any = api.archives.values().next().filter(|_| api.is_relay());
-    any.map_or_else(Vec::new, Archive::unopened_reaches)
+    let mut unopened = any.map_or_else(Vec::new, Archive::unopened_reaches);
+    unopened.retain(|it| it.is_none_or(|it| !api.archives.contains_key(&it)));
+    unopened
 }
 
 /// The reach that the path names, if it may be one that this server should serve, and cannot.

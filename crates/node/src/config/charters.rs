@@ -4,11 +4,9 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Error, Result, ensure};
-use basin_archive::Archive;
 use basin_protocol::roster::Rosters;
 use basin_protocol::statement::Digest;
 use basin_reading::ReachId;
-use tracing::error;
 
 use super::CharterFile;
 
@@ -38,9 +36,9 @@ impl Charters {
         opened.into_iter().flatten().collect()
     }
 
-    /// A reach that the last [`Charters::open_new`] took has proved unusable. The next tries it again.
-    pub(crate) fn reject(&mut self, reach: ReachId, why: Error) {
-        self.faults.extend(self.opened.remove(&reach).map(|(file, _)| (file, format!("{why:#}"))));
+    /// The next [`Charters::open_new`] takes this reach as new.
+    pub(super) fn forget(&mut self, reach: ReachId) {
+        self.opened.remove(&reach);
     }
 
     /// [`Charters::require_one`], as far as it can be told before anything is opened.
@@ -84,29 +82,6 @@ impl Charters {
     pub fn intended(&self) -> Vec<ReachId> {
         let faulty = self.faults.iter().filter_map(|(file, _)| CharterFile::named_for(file));
         self.opened.keys().copied().chain(faulty).collect()
-    }
-
-    /// Logs the faults, and has each of these archives warn of them.
-    pub fn report<'a>(&self, archives: impl Iterator<Item = &'a Archive>) {
-        for (file, why) in &self.faults {
-            error!("{} is passed over: {why}", file.display());
-        }
-        let named = self.faults.iter().map(|(file, _)| CharterFile::named_for(file));
-        let unopened =
-            Vec::from_iter(named.filter(|it| it.is_none_or(|it| !self.opened.contains_key(&it))));
-        for archive in archives {
-            archive.set_process_warnings("charters", self.warnings());
-            archive.set_unopened_reaches(unopened.clone());
-        }
-    }
-
-    /// A status is public, so these quote neither a path nor a file's contents.
-    fn warnings(&self) -> Vec<String> {
-        let names =
-            self.faults.iter().map(|(file, _)| file.file_name().unwrap_or_default().display());
-        names
-            .map(|it| format!("this server cannot use the charter {it}: its log says why"))
-            .collect()
     }
 }
 

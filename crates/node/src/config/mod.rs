@@ -6,6 +6,7 @@
 mod charter;
 mod charters;
 pub mod gauge;
+pub mod opener;
 mod second_link;
 pub mod sensor;
 pub mod text;

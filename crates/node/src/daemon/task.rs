@@ -18,6 +18,7 @@ use tracing::{error, warn};
 
 use super::Served;
 use super::threads::Running;
+use crate::config::opener::RETRY;
 use crate::confirmation::Confirmations;
 use crate::driver::{Driver, Gauge, Mail, Reach, Seeking, on_a_disk_thread};
 use crate::network::Links;
@@ -26,7 +27,6 @@ use crate::sensor::Sensor;
 use crate::store::Disk;
 use crate::{clock, lock};
 
-const RETRY: Duration = Duration::from_secs(5);
 /// While a station waits for its relays at a start.
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 
@@ -94,12 +94,10 @@ impl<'a> ReachTask<'a> {
         }
         if self.retry_at.is_none_or(|at| at <= Instant::now()) {
             let opening = self.node.plan.opening(&self.served, Arc::clone(&self.node.identity));
-            let super::Plan { name, identity, data_dir, .. } = self.node.plan;
-            let after_a_failure =
-                self.retry_at.map(|_| (name.clone(), identity.clone(), data_dir.clone()));
+            let after_a_failure = self.retry_at.map(|_| self.node.plan.clone());
             self.opened = Some(on_a_disk_thread(&self.served.ringer, move || {
-                if let Some((name, identity, data_dir)) = &after_a_failure {
-                    crate::Home { name, identity, data_dir }.claim(&opening.rosters)?;
+                if let Some(plan) = after_a_failure {
+                    plan.home().claim(&opening.rosters)?;
                     opening.archive.reopen()?;
                 }
                 opening.open()
@@ -118,7 +116,9 @@ impl<'a> ReachTask<'a> {
         let is_news = failed.insert(archive.reach());
         // The deletion of old history may yet make room.
         let awaits_room = plan.kept_history.is_some() && is_a_full_disk(&why);
-        if self.parts.is_none() || failed.len() == plan.upkeep.reaches().len() && !awaits_room {
+        // Some may not be open yet.
+        let reaches = plan.upkeep.reaches().len().max(plan.means.map_or(0, |it| it.reaches));
+        if self.parts.is_none() || failed.len() == reaches && !awaits_room {
             return Err(why);
         }
         let warning = stopped_warning(&self.served, &why);

@@ -140,3 +140,20 @@ impl Mending {
         self.unproved.retain(|epoch| !span.slots().contains(epoch));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use basin_reading::Signature;
+
+    use super::*;
+    use crate::fixture::Archive;
+
+    #[test]
+    fn k8_a_reading_that_came_with_a_backup_under_an_undecided_page_is_repeated() {
+        let signature = Signature::from_bytes(&[1; 64]);
+        let outcomes = [(5, Outcome::Signed { level_mm: 9, signature })].into();
+        let archive = Archive { outcomes, unlisted: vec![5], ..Archive::default() };
+        let repeated = Mending::load(&Saved::default()).repeat(REPEAT_EVERY_EPOCHS, &archive);
+        assert_eq!(repeated.unwrap().signed, [(5, 9, signature)]);
+    }
+}

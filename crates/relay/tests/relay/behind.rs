@@ -71,6 +71,28 @@ async fn a_relay_that_cannot_open_a_reach_sends_the_cache_on_for_all_that_covers
 }
 
 #[tokio::test]
+async fn a_relay_that_cannot_write_steps_back_and_fills_the_disk_that_it_gets_next() {
+    let mut rig = Rig::new(Group::unhurried(), 3);
+    let (now, dir) = (rig.group.now(), rig.config.data_dir.join("r07"));
+    let old = rig.group.readings(rig.first_epoch..now);
+    rig.witnesses.iter().for_each(|it| it.record(&old));
+    let relay = current_relay(&mut rig).await;
+    // Nothing makes the directory again before a write has failed.
+    std::fs::rename(&dir, dir.with_extension("gone")).unwrap();
+    std::fs::write(&dir, "").unwrap();
+    rig.witnesses.iter().for_each(|it| it.record(&[rig.group.reading(now)]));
+    eventually("it owns up", async || health_of(&relay).await.contains("cannot write")).await;
+    assert_eq!(relay.archive.outcome(now), None);
+
+    std::fs::remove_file(&dir).unwrap();
+    eventually("it is healthy again", async || relay.is_healthy().await).await;
+    for outcome in rig.group.readings(rig.first_epoch..=now) {
+        relay.until_holding(outcome).await;
+    }
+    assert!(relay.archive.outcomes(rig.first_epoch..=now).iter().all(Option::is_some));
+}
+
+#[tokio::test]
 async fn a_relay_whose_alerts_have_stopped_sends_the_cache_on() {
     let mut rig = Rig::new(Group::unhurried(), 0);
     let relay = current_relay(&mut rig).await;

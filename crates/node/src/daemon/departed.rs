@@ -1,0 +1,119 @@
+//! A node that has left and destroyed its identity. All that remains to it is to serve its archives.
+
+use std::num::NonZero;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use basin_archive::Status;
+use basin_protocol::roster::Rosters;
+use basin_protocol::{Identity, Role};
+use tracing::{error, info};
+
+use super::reaches::{Reaches, Serve};
+use super::task::stopped_warning;
+use super::{Hooks, Plan, Served, add_published_rosters};
+use crate::config::opener::RETRY;
+use crate::mail::Bell;
+use crate::process::Signals;
+use crate::store::Store;
+use crate::{driver, keys};
+
+const DEPARTED: &str = "this node has left and destroyed its identity: it only serves its archive";
+
+pub struct Departed<'a> {
+    pub plan: &'a Plan,
+    pub hooks: &'a Hooks,
+    pub signals: &'a Signals,
+    /// It had left before this start, so no machine has published what its stores hold.
+    pub has_restarted: bool,
+}
+
+impl Departed<'_> {
+    /// Until it is told to stop. A witness gives each reach a thread, so that none waits for another's disk.
+    pub fn run(&self, reaches: &mut Reaches, serve: Serve, bell: &Bell) -> Result<()> {
+        info!("{DEPARTED}");
+        thread::scope(|scope| {
+            let mut threads = Vec::new();
+            loop {
+                // An order that nobody takes is answered "busy", and its sender tries another node.
+                reaches.unstarted.clear();
+                while let Some(served) = reaches.served.get(threads.len()).cloned() {
+                    threads.push(match self.plan.role {
+                        Role::Station => self.leave(&served).map(|()| None)?,
+                        Role::Witness => Some(scope.spawn(move || self.keep_trying(&served))),
+                    });
+                }
+                if self.signals.must_stop() {
+                    threads.iter().flatten().for_each(|it| it.thread().unpark());
+                    return Ok(());
+                }
+                bell.wait(reaches.next_look());
+                reaches.try_again(serve);
+            }
+        })
+    }
+
+    fn keep_trying(&self, served: &Served) {
+        let mut is_told = false;
+        while let Err(why) = self.leave(served)
+            && !self.signals.must_stop()
+        {
+            let warning = stopped_warning(served, &why);
+            if !std::mem::replace(&mut is_told, true) {
+                error!("{warning}");
+            }
+            publish_status(served, warning);
+            thread::park_timeout(RETRY);
+        }
+    }
+
+    fn leave(&self, served: &Served) -> Result<()> {
+        if self.has_restarted {
+            self.publish_saved(served)?;
+        }
+        self.erase_secrets(&served.rosters)?;
+        self.follow_from_outside(served)?;
+        publish_status(served, DEPARTED.into());
+        Ok(())
+    }
+
+    /// Only a machine can read the rosters and the key's proof from the store. A node that has
+    /// destroyed its identity makes one for that alone, under a key that nobody knows.
+    fn publish_saved(&self, served: &Served) -> Result<()> {
+        let nobody = Arc::new(Identity::from_seed(&keys::random_seed()?));
+        let (setup, _) = self.plan.opening(served, nobody).open()?;
+        driver::publish_saved((self.hooks.machine)(setup), &served.archive);
+        Ok(())
+    }
+
+    /// K6: without its identity a node has no use for a secret, and hears of no erasure. Its disk may be old.
+    fn erase_secrets(&self, rosters: &Rosters) -> Result<()> {
+        let (mut store, mut saved) = Store::open(&self.plan.dir_of(rosters).join("state"))?;
+        if self.plan.role == Role::Witness {
+            let pin_path = keys::pin_path(&self.plan.identity, rosters.charter().reach);
+            store.pin_spares(&pin_path, &mut saved, false)?;
+        }
+        saved.keys().filter(|label| label.is_secret()).try_for_each(|label| store.erase(label))?;
+        store.sync()
+    }
+
+    fn follow_from_outside(&self, served: &Served) -> Result<()> {
+        let (archive, mut rosters) = (served.archive.clone(), Rosters::clone(&served.rosters));
+        add_published_rosters(&mut rosters, &archive);
+        let key = keys::load_pin(&keys::pin_path(&self.plan.identity, archive.reach()))?;
+        let dir = self.plan.dir_of(&rosters).join("pins");
+        match self.plan.backfill_bytes_per_s.map(NonZero::new) {
+            Some(Some(bytes_per_s)) => archive.pace_copying(bytes_per_s),
+            Some(None) => archive.limit_copying(Duration::ZERO),
+            None => {}
+        }
+        (self.hooks.keep_whole)(archive, rosters, key, self.plan.relays.clone(), &dir)
+    }
+}
+
+fn publish_status(served: &Served, warning: String) {
+    let status = Status { warnings: vec![warning], is_outside: true, ..Status::default() };
+    served.archive.publish_status(status);
+}

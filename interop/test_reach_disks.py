@@ -1,0 +1,64 @@
+"""A fault of one reach's disk stays in that reach, also at a start."""
+
+import contextlib
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from support.basin import small_basin
+from support.disk import Disk
+from support.system import get_json, status_of, wait_for
+
+
+@contextlib.contextmanager
+def unusable(directory: Path):
+    aside = directory.rename(directory.with_suffix(".aside"))
+    directory.touch()
+    yield
+    directory.unlink()
+    with contextlib.suppress(OSError):  # The server may just have made a new one.
+        aside.rename(directory)
+
+
+@pytest.mark.parametrize(("hung", "broken"), [("w1", "relay1"), ("relay1", "w1")])
+def test_a_server_starts_without_a_faulty_reach_and_opens_it_later(tmp_path, hung, broken):
+    with small_basin(tmp_path, reaches=2) as basin:
+        basin.up()
+        dirs = {it: basin.config_file(it).parent / "data/r02" for it in (hung, broken)}
+        old = f"/v1/reaches/r02/epochs/{basin.latest('r02')['epoch']}"
+        reading, disk = get_json(basin.url(old)), Disk(tmp_path, dirs[hung])
+        for name in dirs:
+            basin.kill(name)
+        with disk.stalled(), unusable(dirs[broken]):
+            with disk.for_new_processes():
+                basin.start(hung)
+            basin.start(broken)
+            for name in dirs:
+                url = basin.url("/v1/reaches/r01/latest", name)
+                wait_for("news of r01", lambda url=url: get_json(url)["epoch"] > reading["epoch"])
+                assert [status_of(basin.url(it, name)) for it in (old, "/healthz")] == [503, 503]
+        health = [basin.url("/healthz", name) for name in dirs]
+        wait_for("their health", lambda: all(status_of(it) == 200 for it in health))
+        for name in dirs:
+            served = wait_for("the old reading", lambda name=name: get_json(basin.url(old, name)))
+            assert served["level_mm"] == reading["level_mm"]
+
+
+def test_a_witness_stops_though_a_disk_hangs(tmp_path):
+    with small_basin(tmp_path, reaches=2) as basin:
+        basin.up()
+        disk = Disk(tmp_path, basin.config_file("w1").parent / "data/r02")
+        basin.kill("w1")
+        with disk.for_new_processes():
+            witness = subprocess.Popen(basin.cluster.processes["w1"].argv)
+        try:
+            health = basin.url("/healthz", "w1")
+            wait_for("its health", lambda: status_of(health) == 200)
+            with disk.stalled():
+                wait_for("it to be stuck", lambda: status_of(health) == 503)
+                witness.terminate()
+                assert witness.wait(timeout=60) in (0, 1)
+        finally:
+            witness.kill()
+            witness.wait()
