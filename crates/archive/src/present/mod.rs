@@ -59,6 +59,8 @@ pub(crate) struct Rounds {
     answers: watch::Sender<Answers>,
     clock: Clock,
     knows_the_time: AtomicBool,
+    /// A quorum has answered the running round, or else the last.
+    is_in_touch: AtomicBool,
 }
 
 struct Question {
@@ -120,7 +122,7 @@ impl Archive {
     /// The same, but a server that has been in touch until now asks for longer. Its link may have stalled,
     /// or the round before may have waited for a further witness.
     pub(crate) async fn confirm_patiently(&self) -> Option<Confirmed> {
-        if !self.holds_all_since_latest() {
+        if !self.rounds().is_in_touch.load(Acquire) {
             return self.confirm().await;
         }
         let keep_asking = async {
@@ -237,6 +239,7 @@ impl Archive {
                 None => {}
             }
             is_confirmed |= confirmed.is_some();
+            rounds.is_in_touch.store(is_confirmed, Release);
             let doubts =
                 |epoch| confirmed.iter().any(|it| !it.is_complete && epoch < it.first_open);
             waiting.retain(|(path, question)| {

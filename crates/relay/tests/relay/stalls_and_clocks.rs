@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use axum::Router;
-use basin_archive::now_ms;
+use basin_archive::{Keyed, now_ms};
+use basin_reading::Schedule;
 use tokio::time::{sleep, timeout};
 
 use crate::api::get;
 use crate::present::{HONEST, answer_late, generation_at, later_by, on_the_charter};
-use crate::rig::{Group, Rig, eventually};
+use crate::rig::{Group, Node, Rig, eventually};
 
 #[tokio::test]
 async fn p3_fast_clocks_move_no_time_that_a_witness_shares_until_an_outcome_bears_them_out() {
@@ -91,4 +92,14 @@ async fn known_issue_three_fast_clocks_beside_a_dead_witness_move_no_servers_tim
     let node = &rig.witnesses[0];
     eventually("they answer", async || generation_at(&node.member.http).await.is_some()).await;
     assert_eq!(node.archive.open_epoch(), rig.group.now(), "its time has run ahead");
+}
+
+#[tokio::test]
+async fn a_node_waits_for_the_epoch_of_its_start_only_until_that_is_due() {
+    let group = Group::on(Schedule { period_ms: 2000, phase_ms: now_ms() % 2000 });
+    let (node, proof) = (Node::new(1, group.schedule), "proof".into());
+    node.archive.publish_key(Keyed { key: group.key(), first_epoch: group.now(), proof });
+    node.archive.await_the_running_epoch();
+    node.catch_up();
+    eventually("it has caught up", async || node.archive.is_current()).await;
 }
