@@ -6,7 +6,7 @@
 
 **Cause.** nginx went on only after a 403 or a failure.
 
-**Fix.** After a 503 it tries the other relay first. `proxy_next_upstream http_503` was rejected: it shuns a relay for each `unknown`, and applies the refusal's `no-store` to the next answer.
+**Fix.** After a 503 it tries the other relay first, unless that is behind: an old feed would be worse than a refusal. `proxy_next_upstream http_503` was rejected: it shuns a relay for each `unknown`, and applies the refusal's `no-store` to the next answer.
 
 **Tests.** `a_crowded_relays_refusal_sends_the_cache_to_the_other`.
 

@@ -487,7 +487,11 @@ async fn a_crowded_relays_refusal_sends_the_cache_to_the_other() {
         let Some(nginx) = Nginx::before_two(&crowded.member.http, &other).await else { return };
         let get = async |path: &str| client().get(&nginx.http, path).await.unwrap();
         let latest: OutcomeJson = get("/v1/reaches/r09/latest").await.json().unwrap();
-        assert_eq!(get("/").await.json().ok(), Some(behind));
+        let (page, owed) =
+            (get("/").await, if behind < 8 { (200, Some(behind)) } else { (503, None) });
+        assert_eq!((page.status, page.json().ok()), owed);
+        let status = get("/v1/reaches/r01/latest").await.status;
+        assert_eq!(status, if behind == 0 { 200 } else { 503 });
         for path in
             [format!("/alerts/r03/{behind}"), format!("/v1/reaches/r09/epochs/{}", latest.epoch)]
         {
