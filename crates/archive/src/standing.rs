@@ -92,27 +92,32 @@ impl Archive {
 
     /// Whether it may say which reading is the newest.
     pub fn is_current(&self) -> bool {
+        self.lacks_no_news() && !self.awaits_its_first_epoch()
+    }
+
+    fn lacks_no_news(&self) -> bool {
         let (status, was_current) = (self.status(), &self.standing().was_current);
         // Nobody owes news to one that is outside the roster, so it can fall behind for good.
         if was_current.load(Relaxed) && !status.is_outside {
             return true;
         }
-        let is_current =
-            status.caught_up && self.holds_all_since_latest() && self.holds_its_first_epoch();
+        let is_current = status.caught_up && self.holds_all_since_latest();
         was_current.fetch_or(is_current, Relaxed);
         is_current
     }
 
-    /// It will not be current before it has the outcome of the epoch that is running now.
+    /// It will not be current before it has the outcome of the epoch that is running now, or that is due.
     pub fn await_the_running_epoch(&self) {
         self.standing().started_at.get_or_init(since_boot);
     }
 
-    fn holds_its_first_epoch(&self) -> bool {
-        self.standing().started_at.get().is_none_or(|started_at| {
+    /// Only until that is due, since it may stay unknown for as long as the stations are away.
+    fn awaits_its_first_epoch(&self) -> bool {
+        self.standing().started_at.get().is_some_and(|started_at| {
             let up_ms = since_boot().saturating_sub(*started_at).as_millis() as u64;
             let first = self.schedule().epoch_at(self.present_ms().saturating_sub(up_ms));
-            self.holds_all_between_latest_and(first.saturating_add(1))
+            first >= self.first_not_due()
+                && !self.holds_all_between_latest_and(first.saturating_add(1))
         })
     }
 
