@@ -8,6 +8,6 @@
 
 **Fix.** `Identity` wipes the stack after every use.
 
-**Tests.** `r4_a_witness_that_no_reach_needs_…` searches all writable memory, for the seed and for its expansion.
+**Tests.** `k6_no_use_of_an_identity_leaves_its_secret_on_the_stack`. `r4_a_witness_that_no_reach_needs_…` now searches all writable memory, but its lone witness passed without the fix too.
 
 **Cost.** 32 KiB of zeros are written for each signature.

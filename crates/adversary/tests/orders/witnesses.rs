@@ -160,22 +160,31 @@ fn o5_a_second_witness_moves_only_once_the_first_has_arrived() {
     assert!(says_that_it_votes(&mut world, A));
 }
 
+fn slow_clock(world: &mut World) {
+    world.crash(A);
+    world.set_clock(A, -3000);
+    world.start(A);
+}
+
+fn move_of_b(world: &World) -> Change {
+    Change::Readdress {
+        member: world.node(B).member.key,
+        peer: "new:1".into(),
+        http: "new:1".into(),
+    }
+}
+
 #[test]
 fn o5_a_living_witness_goes_only_while_the_others_can_work_together() {
-    let slow_clock = |world: &mut World| {
-        world.crash(A);
-        world.set_clock(A, -3000);
-        world.start(A);
-    };
     let faults: [fn(&mut World); 2] = [slow_clock, |it| it.partition(&[A], &[C])];
     for (fault, is_removal) in faults.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut world = World::signing(Plan::of(5, 4 + usize::from(is_removal)));
         is_removal.then(|| world.crash(NEWCOMER));
         fault(&mut world);
         world.run_epochs(6);
-        let (member, peer) = (world.node(B).member.key, "new:1".to_owned());
-        let moved = Change::Readdress { member, http: peer.clone(), peer };
-        let change = if is_removal { Change::RemoveWitness(member) } else { moved };
+        let moved = move_of_b(&world);
+        let change =
+            if is_removal { Change::RemoveWitness(world.node(B).member.key) } else { moved };
         let list = Order::List(world.sign_list(vec![change.into()], [].into(), 60 * MINUTE_MS));
         world.hand_in(&list);
         world.run_epochs(12);
@@ -230,11 +239,22 @@ fn o5_a_move_that_waits_for_a_quorum_does_not_hold_up_a_dead_witnesss_replacemen
     let mut world = World::signing(Plan::of(5, 4));
     world.switch_off(A);
     world.run_epochs(4);
-    let (member, peer) = (world.node(B).member.key, "new:1".to_owned());
-    let moved = Change::Readdress { member, http: peer.clone(), peer };
+    let moved = move_of_b(&world);
     let changes = [moved, add_witness(&mut world), Change::RemoveWitness(world.node(A).member.key)];
     let steps = Step::sequence(world.roster(), changes);
     send(&mut world, steps);
     see_through(&mut world, 2 * MINUTE_MS);
     assert!(matches!(world.steps()[0], StepState::Enacted { generation: 3, .. }));
+}
+
+#[test]
+#[should_panic(expected = "the move is enacted")]
+fn known_issue_a_move_waits_for_right_clocks_beside_a_waiting_wire_version_too() {
+    let mut world = World::signing(Plan::of(5, 4));
+    slow_clock(&mut world);
+    world.run_epochs(6);
+    let steps = [move_of_b(&world), Change::WireVersion(99)].map(Step::from);
+    send(&mut world, steps.into());
+    world.run_epochs(12);
+    assert_eq!(world.generation(), 0, "the move is enacted");
 }
