@@ -34,3 +34,8 @@ made its test fail. In the first run three of 118 had not:
 Eight entries were also put to the simulator, for 30 s each on three threads. It found the breach for seven, which say so in the list.
 At first it did not notice the missing lock of C4: no liar that held a permit ever proposed `missed`, and honest leaders cite the lock anyway.
 A hoarding witness now does, and the simulator finds the false `missed` at its third seed.
+
+## Removals that no test notices
+
+A later run found entries whose attack passes without the rule. Ten of them now name a unit test of that rule alone.
+These two have none yet, and why their attacks pass was not traced: `c5-readings-are-repeated` and `k1-keys-of-failed-plans`.

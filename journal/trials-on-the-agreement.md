@@ -74,6 +74,8 @@ Liars that first lied in the thirteenth epoch made that one take 4,307 ms. So th
 
 **A witness's restart** loses no strikes. With one every four or five epochs, no epoch after the first took over 2,700 ms.
 
+**A cut of every first link** cost two epochs in each of two runs on busy cores, among `patient` liars with the interface down. The loss of three was not reproduced.
+
 **Seven witnesses, or a longer Δ,** can be late only if every hop takes nearly the whole of Δ/2. A last call that is Δ/2 sooner should mend that, but would count fewer stalled reports than the tests in `waiting.rs` demand.
 
 **Weak settings** still get a warning from `init`, and no refusal ([bug 304](bug-304-sizes-taken-without-a-warning.md)). The contract lets a rig choose any size, period and Δ, and refuses only `--witnesses 0`.

@@ -138,3 +138,30 @@ impl Carrier {
         Some(plan.slot)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::{Reach, station};
+    use crate::view::Knowledge;
+
+    #[test]
+    fn k3_a_receipt_acknowledges_its_own_dealing_and_no_other() {
+        let mut reach = Reach::founded(4);
+        // A sharing that is a day old is renewed (K2).
+        reach.now_ms += 24 * 3_600_000;
+        reach.run(0..5);
+        reach.settle(reach.proposed().unwrap());
+        reach.run([0, 1]);
+        let (Knowledge { me, rosters, log, .. }, member) = (&reach.known, station(4).key());
+        let mut carrier = Carrier::default();
+        let plan = carrier.make_excerpts(me, rosters, log).unwrap();
+        let [first, _] = &carrier.owed[&member][..] else { panic!("there are two dealings") };
+        let (good, dealings) = (vec![first.excerpt.receipt], vec![first.dealing.1]);
+        carrier
+            .on_receipts(rosters, member, &Receipts { plan, good, doubted: Default::default() })
+            .unwrap();
+        let Deliveries { acknowledgements, .. } = carrier.step(reach.now_ms, me, rosters, log);
+        assert_eq!(acknowledgements, [(member, Acknowledgement { plan, dealings })]);
+    }
+}

@@ -104,7 +104,8 @@ impl Unwrapper {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixture::{Reach, station, witness};
+    use crate::fixture::{PERIOD_MS, Reach, station, witness};
+    use crate::log::Message;
 
     #[test]
     fn k5_a_wrapped_part_opens_to_its_keeper_alone() {
@@ -116,5 +117,51 @@ mod tests {
             [Some(part), None, None]
         );
         assert_eq!(wrapped.part.open(&station(0).secret_with(&witness(0).key())), None);
+    }
+
+    /// Station 0's parts of a further splitting, which every witness but the last has taken.
+    fn spread_to_a_quorum() -> (Reach, Spread) {
+        let mut reach = Reach::founded(4);
+        let (_, part) = reach.known.log.parts(1, 0).next().unwrap();
+        let (spread, posts) = Spread::new(1, 0, 0, vec![part; 4]);
+        let (rosters, log) = (&reach.known.rosters, &mut reach.known.log);
+        let head = Post::Head(Box::new(log.head().unwrap().clone()));
+        *log = Log::new(station(0).key(), false, None, &Default::default(), 0);
+        log.post(0, rosters, head);
+        log.set_peers(rosters, (0..4).map(|it| (witness(it).key(), true)).collect());
+        for (post, keeper) in posts.into_iter().zip(0..) {
+            let have = Message::Have(Vec::from_iter((keeper < 3).then(|| post.name())));
+            log.post(0, rosters, post);
+            log.receive(0, rosters, witness(keeper).key(), have).unwrap();
+        }
+        (reach, spread)
+    }
+
+    #[test]
+    fn k5_the_last_witness_has_a_period_to_take_its_part_which_is_then_wrapped() {
+        let (Reach { known, .. }, mut spread) = spread_to_a_quorum();
+        let states = [0, PERIOD_MS - 1, PERIOD_MS].map(|now_ms| {
+            let (at, mut posts) = ((now_ms, &known.rosters, &known.log), Vec::new());
+            (spread.is_safe(at, &station(0), &mut posts), posts.len())
+        });
+        assert_eq!(states, [(false, 0), (false, 0), (false, 1)]);
+    }
+
+    #[test]
+    fn k5_a_keeper_opens_a_wrapped_part_that_it_lacks_once() {
+        let Reach { known, .. } = Reach::founded(4);
+        let (rosters, keeper) = (&known.rosters, witness(0));
+        let (place, part) = known.log.parts(1, 0).next().unwrap();
+        let wrapped = wrap(place, &part, &keeper.key());
+        let mut log = Log::new(keeper.key(), true, None, &Default::default(), 0);
+        log.post(0, rosters, Post::Head(Box::new(known.log.head().unwrap().clone())));
+        log.post(
+            0,
+            rosters,
+            Post::Wrapped(Signed::new(wrapped, rosters.charter().scope, &station(0))),
+        );
+        let mut unwrapper = Unwrapper::default();
+        assert_eq!(unwrapper.unwrap(&keeper, rosters, &log), [Post::Part(place, part)]);
+        assert_eq!(unwrapper.unwrap(&keeper, rosters, &log), []);
     }
 }

@@ -179,3 +179,17 @@ fn read<'a, T>(
     let matching = saved.iter().filter(move |(label, _)| label.0.starts_with(prefix));
     matching.filter_map(move |(label, bytes)| Some((label, decode(bytes)?)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::Reach;
+
+    #[test]
+    fn k5_a_share_is_not_one_of_another_sharing_in_the_same_slot() {
+        let vault = Vault::open(&Reach::founded(4).disks[0]);
+        let own = vault.shares().next().unwrap().name;
+        let rival = SharingRef { id: EntryId { digest: Default::default(), ..own.id }, ..own };
+        assert_eq!([own, rival].map(|it| vault.share_of(&it).is_some()), [true, false]);
+    }
+}

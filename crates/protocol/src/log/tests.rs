@@ -3,6 +3,7 @@
 use basin_threshold::DecryptionKey;
 
 use super::*;
+use crate::board::Interest;
 use crate::fixture::{EPOCH, Reach, amend, authority, entropy, member, settled, station, witness};
 use crate::roster::{Change, Keep};
 
@@ -104,4 +105,47 @@ fn k6_an_erasure_reaches_no_sharing_of_a_later_roster() {
         known.log.is_erased(&SharingRef { id, generation, made_ms: 0 })
     });
     assert_eq!(erased, [true, false, false]);
+}
+
+#[test]
+fn a7_no_record_takes_a_page_back() {
+    let mut reach = Reach::founded(4);
+    let page = Some((EntryId { slot: 3, digest: Default::default() }, reach.first_epoch()));
+    let [paged, unpaged, still_paged] = [(1, page), (2, None), (3, page)]
+        .map(|(ahead, page)| head(&reach, ahead, |state| state.page = page));
+    let taken = [paged, unpaged, still_paged].map(|it| takes(&mut reach, it));
+    assert_eq!(taken, [Ok(true), Ok(false), Ok(true)]);
+}
+
+fn wants(reach: &Reach, place: Place) -> bool {
+    let (known, name) = (&reach.known, (place, Default::default()));
+    let interest = known.log.interest(reach.now_ms, &known.rosters, &witness(2).key(), &name);
+    matches!(interest, Interest::Want | Interest::WantInBulk)
+}
+
+#[test]
+fn k7_scores_are_wanted_of_the_pages_stations_and_not_of_a_later_rosters() {
+    let mut reach = Reach::founded(4);
+    let last_epoch = reach.known.log.state().next_page_end().unwrap();
+    reach.now_ms = reach.known.rosters.schedule().tick_ms(last_epoch);
+    let (outgoing, incoming) = (station(4).key(), station(5).key());
+    let swap = Change::SwapStation { outgoing, incoming: member(incoming) };
+    amend(&mut reach.known.rosters, last_epoch + 1, swap);
+    let wanted =
+        [outgoing, incoming].map(|author| wants(&reach, Place::Scores { last_epoch, author }));
+    assert_eq!(wanted, [true, false]);
+}
+
+#[test]
+fn k3_two_dealings_from_others_leave_a_station_room_for_a_third() {
+    let mut reach = Reach::new(4);
+    reach.settle(reach.proposed().unwrap());
+    let Post::Dealing(dealt) = reach.run([0]).remove(0) else { panic!("no dealing") };
+    let scope = reach.known.rosters.charter().scope;
+    let second = Post::Dealing(Signed::new(dealt.statement, scope, &station(1)));
+    let (place, _) = second.name();
+    reach.post(second);
+    assert!(!wants(&reach, place), "a witness keeps two");
+    reach.known.log.is_witness = false;
+    assert!(wants(&reach, place));
 }

@@ -1,7 +1,8 @@
 use std::collections::BTreeSet;
 
 use super::*;
-use crate::fixture::{PERIOD_MS, Reach, rosters, witness};
+use crate::fixture::{PERIOD_MS, Reach, amend, member, rosters, station, witness};
+use crate::roster::Change;
 
 impl Recovery {
     pub(crate) fn lose(&mut self, lock: &Lock<Verdict>) {
@@ -108,4 +109,21 @@ fn c5_each_field_of_a_mark_keeps_its_place() {
     let Some(Action::Put(_, bytes)) = mark.writes().pop() else { panic!("no mark") };
     let line = format!("format-6 mark {}\n", hex::encode(&*bytes));
     assert!(include_str!("../../tests/golden/saved.txt").contains(&line), "{line}");
+}
+
+/// Three of five stations have left, and could still sign by the founding's sharing.
+#[test]
+fn c5_the_signers_of_an_epoch_include_those_who_have_left_with_a_share() {
+    let reach = &mut Reach::founded(4);
+    let epoch = reach.first_epoch() + 9;
+    for seat in 0..3 {
+        let (outgoing, incoming) = (station(seat).key(), member(station(seat + 5).key()));
+        let swap = Change::SwapStation { outgoing, incoming };
+        amend(&mut reach.known.rosters, epoch - 3 + u64::from(seat), swap);
+    }
+    let is_enough = [3, 2].map(|first| {
+        reach.act_as(witness(0).key(), (first..8).map(|seat| station(seat).key()));
+        reach.known.recovery.has_heard_the_signers(reach.view().situation(), epoch)
+    });
+    assert_eq!(is_enough, [false, true]);
 }

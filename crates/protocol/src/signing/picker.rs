@@ -91,3 +91,18 @@ impl Picker {
         self.start_by_ms.max(self.put_off_until_ms)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn s2_the_second_attempt_waits_for_the_first_unless_the_deadline_is_near() {
+        let begins_at_once = [2000, 1000].map(|hurry_from_ms| {
+            let mut picker = Picker { hurry_from_ms, ..Picker::new(3, 150) };
+            picker.on_attempt(900);
+            picker.pick(1000, (Seats::all(3), Seats::default()), |_| 0).is_some()
+        });
+        assert_eq!(begins_at_once, [false, true]);
+    }
+}

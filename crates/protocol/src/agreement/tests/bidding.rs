@@ -118,3 +118,11 @@ fn b3_a_bid_carries_only_the_signatures_of_reports_that_its_receiver_has_not_sho
     let carried = rig.bids().map(|(.., it)| (it.reports.known.len(), it.reports.others.len()));
     assert_eq!(Vec::from_iter(carried), [(6, 2), (7, 1), (8, 0)]);
 }
+
+#[test]
+fn a3_after_the_last_call_the_wait_for_the_last_view_counts_from_the_closing() {
+    let (mut rig, last_call_ms) = (Rig::awaiting(0..8), instance().last_call_ms() - TICK_MS);
+    rig.hear(reports(0..5)).run_to(last_call_ms + HOP_MS - 1);
+    (1..3).for_each(|seat| rig.receive(seat, view(seat, reports(0..5))).unwrap());
+    assert_eq!(rig.run_to(last_call_ms + DELTA_MS).own_bid(1), Some((last_call_ms + HOP_MS, 120)));
+}
