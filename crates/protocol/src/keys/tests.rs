@@ -443,6 +443,24 @@ fn k1_a_key_of_the_last_release_outlasts_the_erasure_that_it_was_saved_after() {
     assert_eq!(upgraded.vault().drawn_slot(&post), Some(keep.sharing.slot));
 }
 
+/// Station 0 sleeps through two plans that name one key of its own. It still needs that key for the second.
+#[test]
+fn k1_a_key_that_a_failed_plan_named_leaves_the_disk_before_the_share_is_opened() {
+    let (mut reach, failed) = stale();
+    let post = *failed.key_of(&station(0).key()).unwrap().1;
+    reach.settle(Deed::Plan(failed));
+    reach.settle(Deed::Failure);
+    let mut sleeper = Holder::new(station(0), &reach.disks[0]);
+    reach.share(Deed::Plan(plan(&reach)));
+    let (keep, scope) =
+        (reach.known.log.state().sharings[1].keep(), reach.known.rosters.charter().scope);
+    reach.settle(Deed::Erasure(Erasure::Ordered(Signed::new(keep, scope, &authority()))));
+    let label = Label(format!("secret-key-{}", post.epoch));
+    let actions = sleeper.erase(&reach.known.log);
+    assert!(actions.iter().any(|it| matches!(it, Action::Erase(it) if *it == label)));
+    assert!(sleeper.vault().key(&post).is_some());
+}
+
 /// A key that an older plan may have named goes with the erasure, so no share may still depend on it.
 #[test]
 fn k1_k5_a_station_confirms_nothing_while_a_plan_names_a_key_that_the_erasure_would_take() {
