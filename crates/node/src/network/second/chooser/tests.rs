@@ -88,12 +88,12 @@ fn a_radio_that_stalls_is_kept() {
 
 #[test]
 fn witnesses_that_all_fail_and_return_move_nobody_and_are_probed_slowly() {
-    for outage_s in 60..66 {
+    for outage_s in (240..264).map(|quarters| f64::from(quarters) / 4.0) {
         let mut scene = Scene { round_trips: [12 * STEP, STEP], ..Scene::settled() };
-        assert_eq!(scene.run([0, 0], outage_s.into()), []);
+        assert_eq!(scene.run([0, 0], outage_s), []);
         assert_eq!((scene.run([0, 0], 3600.0), scene.probes), (vec![], [720, 720]));
         assert!(!scene.chooser.has_failed_test());
-        assert_eq!(scene.run([4, 4], 60.0), []);
+        assert_eq!([scene.run([0, 4], 0.25), scene.run([4, 4], 60.0)], [[], []]);
     }
 }
 
