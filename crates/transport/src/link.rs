@@ -248,7 +248,15 @@ impl Link {
         let has_woken = woken.is_some();
         self.sessions.extend(woken);
         let Some(at) = self.sessions.iter().position(|session| session.id == id) else {
-            return self.receive_while_dialling(source, id, content, shared, now);
+            // A busy witness answers several knocks in a row, and the first answer may have done already.
+            let is_late = self.is_connected() && !shared.settings.listens;
+            let Some(dialler) = self.dialler.as_mut().filter(|_| !is_late) else { return };
+            let may_wake = dialler.is_as_at_the_last_dial(source, content);
+            self.dormant.take_if(|it| !may_wake || !it.hail(shared, now));
+            if self.dormant.is_none() {
+                dialler.receive(source, id, content, shared, now);
+            }
+            return;
         };
         if let Err(ending) = self.sessions[at].receive(source, content, shared, now) {
             self.end(at, &ending, shared, now);
@@ -257,25 +265,6 @@ impl Link {
             }
         } else if has_woken {
             self.note_connection(shared, now);
-        }
-    }
-
-    fn receive_while_dialling(
-        &mut self,
-        source: SocketAddr,
-        id: Id,
-        content: Content<'_>,
-        shared: &mut Shared,
-        now: Instant,
-    ) {
-        // A busy witness answers several knocks in a row, and the first answer may have done already.
-        let is_late = self.is_connected() && !shared.settings.listens;
-        let Some(dialler) = self.dialler.as_mut().filter(|_| !is_late) else { return };
-        let dormant =
-            self.dormant.as_mut().filter(|_| dialler.is_as_at_the_last_dial(source, content));
-        if !dormant.is_some_and(|it| it.hail(shared, now)) {
-            self.dormant = None;
-            dialler.receive(source, id, content, shared, now);
         }
     }
 
