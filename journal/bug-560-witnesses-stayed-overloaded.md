@@ -23,7 +23,8 @@ A station without recent readings asks for outcomes once a period (L7). A server
 | Also fewer fetches, and one try | 4 8 13 16 |
 
 The first guess was the words and proofs of the time that follow a miss. They take about 50 ms, and T1's argument rests on them, so they stay.
-Two runs beside another load on the same core were discarded. A like test behind narrow links, with stations 60 ms away, now passes too.
+In three more runs a build shared the witnesses' core, so they had less than their share, and next to nothing was on time.
+Behind narrow links, with stations 60 ms away, four reaches lost one or two epochs each in one run.
 
 **Tests.** `transport/tests/simulated/cuts.rs`, `l1_the_urgent_work_of_stuck_reaches_…`, `l1_a_leaders_proposal_waits_…`, `l7_a_station_whose_reach_has_stopped_…` and `p3_witnesses_that_have_fallen_silent_…`.
 
