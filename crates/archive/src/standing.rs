@@ -129,7 +129,7 @@ impl Archive {
     /// Whether clients can rely on it, for the present and for history.
     pub fn is_healthy(&self) -> bool {
         let (status, was_whole) = (self.status(), &self.standing().was_whole);
-        if !self.is_current() {
+        if !self.lacks_no_news() {
             return false;
         }
         let is_whole = was_whole.load(Relaxed)
@@ -137,6 +137,7 @@ impl Archive {
             || self.holds_all(self.first_kept()..self.first_not_due());
         was_whole.fetch_or(is_whole, Relaxed);
         is_whole
+            && !self.awaits_its_first_epoch()
             && !self.is_stranded()
             && status.caught_up
             && !status.is_off_duty

@@ -102,4 +102,5 @@ async fn a_node_waits_for_the_epoch_of_its_start_only_until_that_is_due() {
     node.archive.await_the_running_epoch();
     node.catch_up();
     eventually("it has caught up", async || node.archive.is_current()).await;
+    assert!(node.archive.is_healthy());
 }
