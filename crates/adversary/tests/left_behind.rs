@@ -127,3 +127,11 @@ fn known_issue_witnesses_that_restart_in_the_dark_enact_a_swap() {
     world.order_swap(0, newcomer);
     assert!(world.run_until(MINUTE_MS, |it| it.is_in_force(newcomer)), "no swap is enacted");
 }
+
+#[test]
+fn t2_witnesses_that_restart_in_the_dark_mark_the_epochs_missed() {
+    let mut world = restarted_in_the_dark();
+    world.switch_off(3);
+    let epoch = world.run_epochs(12).start + 4;
+    assert!(world.node(4).outcome(epoch).is_some(), "the epoch is unknown");
+}
