@@ -370,13 +370,14 @@ async fn assert_a_slow_relay_names_no_old_latest(prepare_witness: fn(&Node), pol
 async fn a_relay_that_is_cut_off_together_with_one_witness_is_not_healthy() {
     let mut rig = Rig::new(group_at(300, 0), 0);
     rig.start(0..1);
-    rig.hear_the_others(0);
+    let panel = rig.hear_the_others(0);
     let relay = rig.relay();
     eventually("the relay catches up", async || {
         rig.witnesses[0].record(&rig.group.readings(rig.first_epoch..=rig.group.now()));
         relay.is_healthy().await
     })
     .await;
+    panel.say([Word::default()]);
     eventually("the relay owns up", async || !relay.is_healthy().await).await;
 }
 

@@ -361,10 +361,11 @@ impl Rig {
     }
 
     /// This witness passes on the others' true answers about the present, though they serve nothing.
-    pub fn hear_the_others(&self, witness: usize) {
+    pub fn hear_the_others(&self, witness: usize) -> Panel {
         let panel = Panel::default();
         panel.say([Word::default(); 16]);
         panel.attend(&self.witnesses[witness].archive);
+        panel
     }
 
     pub fn relay(&self) -> RunningRelay {
