@@ -143,8 +143,7 @@ impl Rosters {
     }
 
     /// The level that the reach would sign in epoch `to`, were the river as it was at this level in `from`.
-    ///
-    /// Tables that mend a few gauges leave it as it is. New ones for most, as for a mistyped zero, move it.
+    /// Tables that have been undone since count for nothing.
     pub fn converted_mm(&self, level_mm: i32, from: Epoch, to: Epoch) -> Option<i32> {
         let changes = self.since(0).windows(2).filter(|it| {
             let (before, after) = (&it[0].annex, &it[1].annex);
@@ -156,14 +155,21 @@ impl Rosters {
         if to < from {
             sides.as_flattened_mut().reverse();
         }
-        sides.into_iter().try_fold(level_mm, |mm, [from, to]| self.converted_once_mm(mm, from, to))
+        let tables_in = |epoch| (&self.at(epoch).annex.datum, &self.at(epoch).annex.tables);
+        let mut so_far = Vec::new();
+        sides.into_iter().try_fold(level_mm, |mm, [from, to]| {
+            so_far.push((tables_in(from), mm));
+            let earlier = so_far.iter().find(|(tables, _)| *tables == tables_in(to));
+            earlier.map(|(_, mm)| *mm).or_else(|| self.converted_once_mm(mm, from, to))
+        })
     }
 
     /// The gauges agree under the later tables, and the earlier level is the lower median of their reports.
     /// The gauge that reported most gets to that level at the lowest water, so forwards it takes the upper median.
     ///
     /// A station that has lost its table could be anywhere in that order. It counts as the lowest, because a
-    /// flood stage that came out too high would hide a flood.
+    /// flood stage that came out too high would hide a flood. For that reason, too, tables on the same datum raise
+    /// a level only if they raise it at every gauge, as a corrected zero does and remounted gauges do not.
     fn converted_once_mm(&self, level_mm: i32, from: Epoch, to: Epoch) -> Option<i32> {
         let earlier = self.at(from.min(to));
         let seated = earlier.stations.iter().filter(|it| !it.is_vacant());
@@ -177,7 +183,12 @@ impl Rosters {
         }));
         levels_mm.sort_unstable();
         let median = levels_mm.len().saturating_sub(usize::from(to < from)) / 2;
-        levels_mm.into_iter().skip(median).flatten().next()
+        let median_mm = *levels_mm.iter().skip(median).flatten().next()?;
+        let [before, after] = [from, to].map(|it| self.at(it).annex.datum.as_ref());
+        let may_rise = to < from
+            || !Datum::are_same(before, after)
+            || levels_mm.iter().flatten().all(|it| *it > level_mm);
+        Some(if may_rise { median_mm } else { median_mm.min(level_mm) })
     }
 
     /// Up to data format 8, a step that gave a new datum with new tables left the other stations theirs.

@@ -75,6 +75,35 @@ async fn a_converted_stage_follows_the_median_gauge_and_is_never_too_high() {
 }
 
 #[tokio::test]
+async fn only_new_tables_for_every_gauge_raise_a_converted_stage_until_they_are_undone() {
+    for (lists, risen_mm) in [
+        (vec![(1..=30, 500)], 500),
+        (vec![(1..=15, 500)], 0),
+        (vec![(1..=20, 500)], 0),
+        (vec![(1..=30, 500), (1..=10, 0), (11..=20, 0), (21..=30, 0)], 0),
+    ] {
+        let mut rig = with_stages();
+        calibrate(&mut rig, 10);
+        for ((gauges, by_mm), epoch) in lists.iter().cloned().zip(20..) {
+            calibrate_some(&mut rig, epoch, gauges, ZERO_MM + by_mm);
+        }
+        let stage_mm = rig.rosters.converted_mm(3000, 0, 30);
+        assert_eq!(stage_mm, Some(ZERO_MM + 3000 + risen_mm), "{lists:?}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the stage has not followed")]
+async fn known_issue_converted_stages_follow_a_zero_that_is_corrected_in_several_lists() {
+    let mut rig = with_stages();
+    calibrate(&mut rig, 10);
+    calibrate_some(&mut rig, 20, 1..=15, ZERO_MM - 500);
+    calibrate_some(&mut rig, 21, 16..=30, ZERO_MM - 500);
+    let stage_mm = rig.rosters.converted_mm(3000, 0, 30);
+    assert_eq!(stage_mm, Some(ZERO_MM + 2500), "the stage has not followed");
+}
+
+#[tokio::test]
 async fn converted_stages_follow_the_correction_of_a_mistyped_zero() {
     let mut rig = with_stages();
     let (relay, first) = (rig.relay(), rig.first_epoch);
