@@ -24,7 +24,7 @@ from support.system import get, get_json, wait_for
 ROUNDS = int(os.environ.get("BASIN_POWER_ROUNDS", 1))
 STATIONS = int(os.environ.get("BASIN_POWER_STATIONS", 5))
 SEED = int(os.environ.get("BASIN_POWER_SEED", random.randrange(10**6)))
-PERIOD_MS = 1650
+PERIOD_MS = 1500
 # So that a cut often falls between a write and its sync.
 SYNC_MS = 15
 

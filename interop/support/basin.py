@@ -81,9 +81,6 @@ def small_basin(directory: Path, **changes) -> Iterator[SmallBasin]:
     """Provisioned, but not yet up."""
     with sandbox.port_block() as base_port:
         small = {"reaches": 1, "stations": 3, "witnesses": 1, "relays": 1, "period_ms": 1500}
-        if changes.get("witnesses") == 4:
-            # The shortest period in which four witnesses bear a fault.
-            small["period_ms"] = 1650
         plan = Plan(**small | changes, base_port=base_port)
         with SmallBasin(directory / "basin", plan) as basin:
             basin.command("init", *plan.init_options())

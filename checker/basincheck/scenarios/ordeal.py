@@ -80,7 +80,7 @@ class Ordeal:
             time.sleep(PARTITION_S)
         # Neither side has a quorum of witnesses, unless a liar is on both.
         if self._stage.lying_witnesses():
-            self._stage.outnumbered = range(began, epoch_at(now_ms()) + 1)
+            self._stage.outnumbered = range(began + 1, epoch_at(now_ms()) + 1)
 
     def two_swaps_without_shares(self) -> None:
         """Two honest stations go down 55 s into the fifth swap, and sleep through the sixth."""
