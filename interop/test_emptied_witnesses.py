@@ -12,8 +12,7 @@ WITNESSES = ["w1", "w2", "w3", "w4"]
 
 
 def test_the_epoch_in_which_every_witness_is_emptied_gets_an_outcome(tmp_path):
-    # It demands one given epoch, and in a shorter period four witnesses bear no fault.
-    with small_basin(tmp_path, witnesses=4, period_ms=1650) as basin:
+    with small_basin(tmp_path, witnesses=4) as basin:
         basin.up()
         reach = basin.reach()
         homes = [basin.config_file(name).parent for name in WITNESSES]

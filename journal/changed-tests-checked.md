@@ -51,6 +51,6 @@ The gauges are well within the tolerance, so the guarantees that the contract ci
 
 ## Since the check
 
-The first two eased tests were restored: the spread is 500 mm again, and `ordeal-mixed` has no excuse, so it can fail. The README has the example. The other four still stand as described.
+The first two eased tests were restored: the spread is 500 mm again, and `ordeal-mixed` has no excuse, so it can fail. The README has the example. The other four were [mended later](later-tests-checked.md).
 
 `a3_witnesses_that_hold_different_readings_…` has since got its lost votes back. `a3_witnesses_that_hear_of_no_outcome_…` has all the old faults, and demands that they cost exactly five epochs.
