@@ -337,6 +337,94 @@ Each entry says what was fixed, and what is left.
 | [463](bug-463-old-proofs-held-up-new-readings.md) | The proofs of a long outage held up new readings, and each start |
 | [464](bug-464-a-witness-passed-on-past-keys.md) | A lying witness could pass on past keys without limit |
 | [465](bug-465-pages-waited-behind-an-outage.md) | After a recovery from a long outage, pages waited for a search through it |
+| [later-tests-checked](later-tests-checked.md) | The tests that changed with the later fixes, checked |
+| [monitors-left-as-they-are](monitors-left-as-they-are.md) | Complaints about the monitors that led to no change |
+| [runs-outside-ci](runs-outside-ci.md) | Runs that CI does not make |
+| [seeing-a-restore](seeing-a-restore.md) | Telling a restore from a restart |
+| [trials-on-the-agreement](trials-on-the-agreement.md) | Trials at the agreement's remaining faults |
+| [500](bug-500-flagged-gauges-let-liars-block.md) | The fix of bug 297 let 14 liars block a reach |
+| [501](bug-501-an-outage-used-up-the-wait.md) | An outage or a restart put readings out of order |
+| [502](bug-502-a-retired-rival-ended-the-wait.md) | Former witnesses' keys put a late epoch out of order |
+| [503](bug-503-ceremonies-that-did-not-give-way.md) | Liars' ceremonies did not give way to the epoch |
+| [504](bug-504-ways-round-the-overtime.md) | Three ways round the wait for slow radios |
+| [505](bug-505-attacks-that-did-not-bite.md) | Three attacks did not reach the rules that they test |
+| [530](bug-530-small-change-of-datum.md) | A small change of datum passed at a dam or a relay |
+| [531](bug-531-dropped-roster-confirmed.md) | A server that had missed a recovery served a dropped roster |
+| [532](bug-532-reinstalled-witness-passed-for-new.md) | A reinstalled witness passed for a newcomer |
+| [533](bug-533-station-trusted-former-witnesses-first.md) | A station trusted former witnesses without asking its relays |
+| [534](bug-534-restored-nodes-looked-restarted.md) | Nodes that were restored from backups denied a reading, or forked the log |
+| [535](bug-535-dam-forgot-its-datum.md) | A restarted dam forgot its datum |
+| [536](bug-536-converted-stages-were-off.md) | Converted flood stages were off |
+| [537](bug-537-waiting-table-outlived-its-datum.md) | A waiting newcomer's table outlived its datum |
+| [560](bug-560-witnesses-stayed-overloaded.md) | After a cut of 15 s, busy witnesses stayed overloaded |
+| [561](bug-561-hung-reads-stopped-a-witness.md) | A few reads that hung stopped all of a witness's reaches |
+| [562](bug-562-names-without-a-name-server.md) | A node that started without a name server found no witness |
+| [563](bug-563-restarts-in-the-dark.md) | Witnesses that restarted in the dark marked no epoch missed (partly open) |
+| [564](bug-564-plans-without-dealers.md) | A share waited behind plans that could not succeed |
+| [565](bug-565-pages-crawled-after-a-blackout.md) | Each undecided page of a blackout waited by itself |
+| [566](bug-566-crash-as-a-recovery-took-hold.md) | A crash as a recovery took hold left a witness abstaining |
+| [590](bug-590-removal-beside-unread-damage.md) | A witness was removed while the others had damage that they had not found |
+| [591](bug-591-lack-of-history-hidden.md) | Another warning hid that a witness lacks history |
+| [592](bug-592-move-without-a-working-quorum.md) | A witness was moved though the others were no working quorum |
+| [593](bug-593-identity-left-in-memory.md) | A leaver's identity stayed in its memory |
+| [594](bug-594-killed-command-left-steps.md) | A killed command's steps stayed live beside earlier orders |
+| [595](bug-595-restored-authority-and-unsent-orders.md) | A restored authority's orders did not kill unsent ones |
+| [596](bug-596-late-founding-witnesses.md) | Two founding witnesses that came late never voted |
+| [597](bug-597-wrong-key-backed-up.md) | A wrong key was backed up as the authority |
+| [598](bug-598-down-left-processes.md) | `basin down` returned 0 and left processes running |
+| [599](bug-599-configure-over-the-old-program.md) | `dpkg --configure` recorded a version whose program did not run |
+| [600](bug-600-spoiler-shown-as-ok.md) | `fleet` showed a station that spoils signatures as `ok` |
+| [601](bug-601-runbook-left-parts.md) | The runbook left a removed witness's parts on its disk |
+| [602](bug-602-list-of-swaps-half-done.md) | A list of swaps can be refused half-way (open) |
+| [603](bug-603-undecided-pages-cost-for-ever.md) | A long outage's undecided pages loaded every node, and stalled the pages |
+| [604](bug-604-parts-wiped-with-a-damaged-mark.md) | A witness with a damaged mark wiped its spare parts, and the key was lost |
+| [605](bug-605-backup-that-ends-early.md) | A backup that ended early was called sound |
+| [606](bug-606-cancel-that-did-nothing.md) | A `cancel` that had cancelled nothing returned 0 |
+| [607](bug-607-newcomer-on-a-members-identity.md) | A waiting newcomer started on a member's identity |
+| [608](bug-608-another-basins-authority-passed.md) | `backup check --keys` passed another basin's authority |
+| [609](bug-609-restored-history-without-a-key.md) | A restored history had no key if the rosters differed |
+| [610](bug-610-all-who-ask-may-restart.md) | All who asked `may-restart` at once got a yes |
+| [611](bug-611-strangers-fill-the-waiting-list.md) | Strangers with many addresses pushed a site off the waiting list |
+| [612](bug-612-relay-without-alerts-unseen.md) | `fleet` said nothing of a relay that could raise no alert |
+| [613](bug-613-leaver-ignored-its-rate.md) | A leaver ignored `backfill_bytes_per_s` |
+| [614](bug-614-founders-of-the-last-release.md) | Waiting founders of the last release miss a change of wire format (open) |
+| [615](bug-615-restart-beside-a-slow-disk.md) | `may-restart` said yes beside a witness with a slow disk |
+| [616](bug-616-small-slips-of-the-tools.md) | Small slips of `plan`, `send`, `check` and `fleet` |
+| [617](bug-617-waiting-move-blocked-a-replacement.md) | A waiting move blocked a dead witness's replacement |
+| [618](bug-618-timely-cancel-called-late.md) | A `cancel` that had worked was called too late |
+| [630](bug-630-feed-lacked-a-reach.md) | The public feed lacked a flood, if each relay lacked a different reach |
+| [631](bug-631-replaced-warning-was-lowered.md) | A relay with a slightly higher stage lowered the others' warning |
+| [632](bug-632-fast-clock-without-a-quorum.md) | A relay that started on a fast clock, and reached no quorum, dated renewals in the future |
+| [633](bug-633-warning-repeated-after-a-gap.md) | A warning was repeated whenever an epoch was lacking |
+| [634](bug-634-caught-up-by-one-witness.md) | A relay took one witness's word that it had caught up |
+| [635](bug-635-old-latest-after-a-rollback.md) | Witnesses that were rolled back together gave an old `latest` |
+| [636](bug-636-reports-without-a-voucher.md) | A starting relay gave reports without their voucher |
+| [637](bug-637-three-fast-clocks.md) | Streams ran into the future beside three fast clocks |
+| [638](bug-638-roster-refused-beside-a-quorum.md) | `roster` was refused though a quorum answered |
+| [639](bug-639-unknown-rows-in-a-stepped-history.md) | A stepped history had rows that were no readings |
+| [640](bug-640-reports-lost-without-relays.md) | Reports were lost if every relay was away for two minutes |
+| [641](bug-641-no-stream-for-a-dam.md) | A dam got no stream once the public had taken them all |
+| [642](bug-642-cache-kept-to-a-crowded-relay.md) | The cache passed on a crowded relay's 503 |
+| [643](bug-643-python-client-believed-missed.md) | A lying source could hide readings from the Python client |
+| [644](bug-644-python-stream-took-an-order-for-a-recovery.md) | The Python stream skipped readings after any order |
+| [645](bug-645-verify-refused-genuine-files.md) | `verify` refused genuine files, and passed a false datum |
+| [646](bug-646-lacking-read-as-missed.md) | Three clients said "no reading" of an epoch that was only lacking |
+| [647](bug-647-feed-too-long-for-the-memory.md) | A feed that did not fit the memory was refused |
+| [680](bug-680-slow-tests-rewrote-samples.md) | `scripts/slow-tests` ran the tools that rewrite frozen samples |
+| [681](bug-681-messages-without-a-sample.md) | Fifteen kinds of message had no frozen sample |
+| [682](bug-682-ordeal-mixed-expected-failure.md) | `ordeal-mixed` failed for a known issue, which could hide others |
+| [683](bug-683-a-slow-copy-passed-for-a-logger.md) | A recording that was copied slowly passed for a logger's file |
+| [684](bug-684-sdi12-noise-between-answers.md) | SDI-12 gave no level beside a prompt with digits or a clipped echo |
+| [685](bug-685-numbers-from-printf.md) | Two of C's spellings were misjudged |
+| [686](bug-686-safeguards-could-not-all-run.md) | `scripts/safeguards` stopped before it took any safeguard out |
+| [687](bug-687-later-tables-raised-a-stage.md) | Later tables raised a converted flood stage too far (partly open) |
+| [700](bug-700-restarted-reach-kept-its-index.md) | A reach that started again went by a directory that was gone |
+| [701](bug-701-404-for-an-unopened-reach.md) | A server said 404 of a reach that it could not open |
+| [702](bug-702-restore-passed-over-a-damaged-charter.md) | `backup restore` said "Restored" without a reach whose charter was damaged |
+| [703](bug-703-unopened-reach-was-never-tried-again.md) | A reach that could not be opened was never tried again, and one that hung kept all from starting |
+| [704](bug-704-one-reachs-write-ended-a-relay.md) | One reach's failed write ended a whole relay, or a witness that had left |
+| [705](bug-705-hung-disk-kept-a-node-from-stopping.md) | A hung disk kept a witness from stopping |
+| [706](bug-706-restored-reading-never-spread.md) | A restored reading under an undecided page never spread |
 
 ## Bytes, CPU and scale
 
