@@ -29,3 +29,5 @@ Behind narrow links, with stations 60 ms away, four reaches lost one or two epoc
 **Tests.** `transport/tests/simulated/cuts.rs`, `l1_the_urgent_work_of_stuck_reaches_…`, `l1_a_leaders_proposal_waits_…`, `l7_a_station_whose_reach_has_stopped_…` and `p3_witnesses_that_have_fallen_silent_…`.
 
 **Cost.** A dead station's connection stays in a witness's memory. Where only one end has kept a connection, the dial takes a round trip more. An overloaded witness leaves an epoch `unknown` until it next begins one of that reach. At this load the return still takes three or four epochs, where two are promised.
+
+**Still open.** The finder's script failed three runs of three on the fixed code, on a busy machine. In two, most reaches were still late after 14 epochs.
