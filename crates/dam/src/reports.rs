@@ -3,11 +3,14 @@
 //! It believes no source's `bound_mm`. The pinned key vouches for the stations' keys, and those sign the
 //! reports. Reports from all sources are pooled, and leaving some out can only widen the bound. They come
 //! ahead of their reading, and no reading waits for them.
+//!
+//! A source can show an old voucher, and the keys of stations that have left may be stolen. But it must also
+//! pass on the witnesses' answers, which name the roster in force. Each roster replaces one station at most.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use basin_archive::wire::ReportEventJson;
-use basin_reading::{Epoch, NodeKey, Quorum, Reading, Scale, Voucher, bound_mm};
+use basin_reading::{Epoch, NodeKey, Quorum, Reading, Scale, Voucher, WitnessQuorum, bound_mm};
 
 use crate::status::Bound;
 
@@ -23,12 +26,36 @@ pub struct Reports {
     levels_mm: BTreeMap<Epoch, BTreeMap<NodeKey, i32>>,
     /// Those that came before the time was known, or that no voucher so far bears out.
     waiting: VecDeque<ReportEventJson>,
+    /// The generation that each witness last had in force.
+    generations: BTreeMap<NodeKey, u64>,
 }
 
 impl Reports {
     /// Takes a genuine voucher that replaces the last.
     pub fn vouch(&mut self, voucher: &Voucher, scale: Scale) {
         self.vouchers = self.vouchers.pop().into_iter().chain([(voucher.clone(), scale)]).collect();
+    }
+
+    /// Takes the witnesses' [positions](basin_reading::ChainPosition::number).
+    pub fn hear(&mut self, positions: &BTreeMap<NodeKey, u64>) {
+        let Some((voucher, _)) = self.vouchers.last() else { return };
+        let told = voucher.witnesses.iter().filter_map(|(_, key)| {
+            let new = positions.get(key).map(|it| it & u64::from(u32::MAX));
+            Some((*key, new.or(self.generations.get(key).copied())?))
+        });
+        self.generations = told.collect();
+    }
+
+    /// How many of the voucher's stations may have left, by an honest witness's word. The last leaver is
+    /// not counted, since the roster before the present one is still trusted (R3).
+    fn leavers(&self, voucher: &Voucher) -> usize {
+        let mut told = Vec::from_iter(self.generations.values().copied());
+        told.sort_unstable();
+        let witnesses = self.vouchers.last().map_or(0, |(it, _)| it.witnesses.len());
+        let liars = WitnessQuorum::of(witnesses).max_faulty();
+        let in_force = told.into_iter().nth_back(liars).unwrap_or(0);
+        let leavers = in_force.saturating_sub(voucher.generation).saturating_sub(1);
+        voucher.stations.len().min(leavers as usize)
     }
 
     fn voucher_at(&self, epoch: Epoch) -> Option<&(Voucher, Scale)> {
@@ -77,7 +104,9 @@ impl Reports {
         let ((voucher, _), held) =
             (self.voucher_at(reading.epoch)?, self.levels_mm.get(&reading.epoch)?);
         let levels = voucher.stations.iter().filter_map(|(_, key)| held.get(key).copied());
-        let mm = bound_mm(reading.level_mm, levels.clone(), Quorum::of(voucher.stations.len()));
+        // Each leaver is one more liar, as in a reach with two more stations.
+        let quorum = Quorum::of(voucher.stations.len() + 2 * self.leavers(voucher));
+        let mm = bound_mm(reading.level_mm, levels.clone(), quorum);
         Some(Bound { mm, reports: levels.count() })
     }
 }
@@ -106,7 +135,7 @@ mod tests {
             charter: [1; 32],
             roster: [2; 32],
             stations: stations.map(|it| (format!("s{it}"), key(it))).collect(),
-            witnesses: Vec::new(),
+            witnesses: (100..104).map(|it| (format!("w{it}"), NodeKey([it; 32]))).collect(),
         }
     }
 
@@ -173,7 +202,23 @@ mod tests {
         assert_eq!((reports.levels_mm.len(), reports.waiting.len()), (1, 0));
     }
 
-    /// Stations 0 to 14 have left long ago, and a thief has their keys. Nothing says when a roster ended.
+    /// The source passes the witnesses' answers on one at a time.
+    #[test]
+    fn fifteen_stolen_keys_prove_no_bound_once_two_witnesses_name_a_much_later_roster() {
+        let mut reports = Reports::default();
+        reports.vouch(&voucher(0, 0..30), Scale::default());
+        give(&mut reports, 0..15, EPOCH, 1450);
+        let told = [(100, u64::MAX), (99, 2), (101, 1), (102, (7 << 32) + 1), (101, 2)];
+        let bounds_mm = told.map(|(witness, position)| {
+            reports.hear(&[(NodeKey([witness; 32]), position)].into());
+            bound(&reports, EPOCH).unwrap().0
+        });
+        assert_eq!(bounds_mm, [Some(0), Some(0), Some(0), Some(0), None]);
+        give(&mut reports, 15..16, EPOCH, 1000);
+        assert_eq!(bound(&reports, EPOCH), Some((Some(450), 16)));
+    }
+
+    /// Stations 0 to 14 have left since the dam last heard a witness, and a thief has their keys.
     #[test]
     #[should_panic(expected = "a false bound")]
     fn known_issue_an_old_voucher_and_fifteen_stolen_keys_prove_no_bound() {

@@ -47,9 +47,12 @@ impl Node {
             Ok(()) if !may_have_more => {}
             // An honest peer may be the first to show one.
             Err(BadRoster::OldFormat(_)) => {}
-            // An honest peer may not know the list or the key that outranks its recovery.
-            Err(BadRoster::Recovery(BadRecovery::Outranked { .. } | BadRecovery::UndoesKey(_))) => {
-            }
+            // An honest peer may not know the list, the key or the removals that outrank its recovery.
+            Err(BadRoster::Recovery(
+                BadRecovery::Outranked { .. }
+                | BadRecovery::UndoesKey(_)
+                | BadRecovery::UndoesRemovals(_),
+            )) => {}
             // It lacks some in between, or there may be more.
             Ok(()) | Err(BadRoster::Generation { .. }) => {
                 self.serve(turn, from, &Message::Position(self.position(turn)))

@@ -55,7 +55,7 @@ impl Draft {
         let mut state = state_of(&finding, number);
         let last_page = evidence.drop_withheld(&mut state, rosters);
         let is_named = |it: &&Entry| state.entries().any(|id| id == it.id());
-        let mut entries = Vec::from_iter(evidence.entries.iter().filter(is_named).cloned());
+        let mut entries = Vec::from_iter(evidence.shown_entries().filter(is_named).cloned());
         let page = entries.iter_mut().find(|it| state.page.is_some_and(|(id, _)| id == it.id()));
         let takes_a_page_back = page.is_some_and(|entry| {
             evidence.refutations.iter().any(|it| it.apply(&mut state, entry, rosters))

@@ -1,6 +1,8 @@
 //! A lying survivor can show a genuine record, and withhold an entry that it names. No witness adds to
 //! a log of which it lacks an entry, so a recovery names none that may be gone for good (O12).
 
+use std::collections::BTreeMap;
+
 use basin_reading::{Page, SignedPage};
 
 use super::Evidence;
@@ -19,10 +21,17 @@ pub(super) fn last_signed_page(log: &Log, ledger: &dyn Ledger) -> Option<SignedP
 }
 
 impl Evidence {
+    /// A page's record has its entry, so a station that shows the record keeps a page that may be signed.
+    pub(super) fn shown_entries(&self) -> impl Iterator<Item = &Entry> {
+        let of_heads = self.heads.iter().map(|it| &it.value.entry);
+        let pages = of_heads.filter(|it| matches!(it.deed, Deed::Page(..) | Deed::Pages(..)));
+        BTreeMap::from_iter(self.entries.iter().chain(pages).map(|it| (it.id(), it))).into_values()
+    }
+
     /// Takes out of the state whatever the evidence has no entry for. The pages then go on from the last
     /// signed one, for which it returns a new entry.
     pub(super) fn drop_withheld(&self, state: &mut State, rosters: &Rosters) -> Option<Entry> {
-        let shown = Vec::from_iter(self.entries.iter().map(Entry::id));
+        let shown = Vec::from_iter(self.shown_entries().map(Entry::id));
         let is_withheld = |id: &EntryId| !shown.contains(id);
         state.erasure.take_if(|id| is_withheld(id));
         // Evidence has room for few results. An honest holder of a share has its result too.

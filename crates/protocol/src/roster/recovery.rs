@@ -63,6 +63,8 @@ pub enum BadRecovery {
     Outranked { given: u64, last: u64 },
     #[error("it undoes a change of the authority's key, so the key {0} must sign it too")]
     UndoesKey(NodeKey),
+    #[error("it undoes the removal of witnesses, so it must list {0} of those that have stayed")]
+    UndoesRemovals(usize),
 }
 
 impl Recovery {
@@ -189,12 +191,25 @@ impl Rosters {
         if !approvals.is_by(&roster.settings.authority, approval, scope) {
             return Err(BadRoster::Signature);
         }
+        self.check_undone_removals(&before, recovery)?;
         match self.key_undone_by(&before) {
             Some(key) if !approvals.is_by(&key, approval, scope) => {
                 Err(BadRecovery::UndoesKey(key).into())
             }
             _ => Ok(Authorized { before, roster, approval }),
         }
+    }
+
+    /// A thief of a replaced key and of former witnesses' identities could recover from an old roster.
+    /// So where those witnesses would be enough, it takes some of the present ones.
+    fn check_undone_removals(&self, before: &Self, recovery: &Recovery) -> Result<(), BadRecovery> {
+        let Some(shared) = self.last_shared_with(before) else { return Ok(()) };
+        let is_seated = |it: &Member| self.newest().witness_seat(&it.key).is_some();
+        let former = shared.witnesses.iter().filter(|it| !is_seated(it)).count();
+        let needed = self.newest().witness_quorum().one_honest();
+        let is_trusted = former < shared.witness_quorum().one_honest()
+            || recovery.countersigners().filter(|it| is_seated(it)).count() >= needed;
+        if is_trusted { Ok(()) } else { Err(BadRecovery::UndoesRemovals(needed)) }
     }
 
     /// [`Self::add`] for a recovery.
@@ -245,9 +260,14 @@ impl Rosters {
         &self.0[self.0.partition_point(is_shared)..]
     }
 
+    /// The roster after which it parts from the other chain. `None` if the other has all of its rosters.
+    fn last_shared_with(&self, other: &Self) -> Option<&Arc<KnownRoster>> {
+        self.get(self.beyond(other).first()?.generation.checked_sub(1)?)
+    }
+
     /// The authority's key, if a roster that the other chain lacks has set it.
     pub fn key_undone_by(&self, other: &Self) -> Option<NodeKey> {
-        let shared = self.get(self.beyond(other).first()?.generation.checked_sub(1)?)?;
+        let shared = self.last_shared_with(other)?;
         Some(self.newest().settings.authority).filter(|key| *key != shared.settings.authority)
     }
 

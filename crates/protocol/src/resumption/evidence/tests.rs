@@ -55,11 +55,11 @@ fn known_issue_a_forged_branch_that_parts_after_the_last_erasure_is_not_picked()
     assert!(picks_the_true_branch(0), "the forged branch is picked");
 }
 
-/// It follows the charter, and the charter's authority and all its witnesses have signed it.
-fn recovery_of_the_charter(rosters: &Rosters) -> Amendment {
+/// It follows the charter, and the charter's authority and these witnesses have signed it.
+fn recovery_of_the_charter(rosters: &Rosters, listed: [u8; 4]) -> Amendment {
     let recovery = Recovery {
         number: 100,
-        witnesses: (0..4).map(|it| member(witness(it).key())).collect(),
+        witnesses: listed.map(|it| member(witness(it).key())).into(),
         absent: [].into(),
         delta_ms: DELTA_MS,
         state: Vec::new(),
@@ -68,7 +68,7 @@ fn recovery_of_the_charter(rosters: &Rosters) -> Amendment {
     };
     let (charter, change) = (rosters.charter(), Change::Recover(recovery.clone().into()));
     let approval = recovery.approval(&change.apply(charter, EPOCH).unwrap());
-    let signers = (0..4).map(witness).chain([authority()]);
+    let signers = listed.into_iter().map(witness).chain([authority()]);
     let approvals = signers.map(|it| (it.key(), approval.sign(charter.scope, &it))).collect();
     Amendment {
         generation: 1,
@@ -82,7 +82,7 @@ fn recovery_of_the_charter(rosters: &Rosters) -> Amendment {
 fn o6_a_word_of_wiped_shares_from_before_a_recovery_does_not_count_after_it() {
     let known = &mut Reach::founded(4).known;
     let before = Wiped::scope(&known.rosters);
-    known.rosters.add(&recovery_of_the_charter(&known.rosters), 0).unwrap();
+    known.rosters.add(&recovery_of_the_charter(&known.rosters, [0, 1, 2, 3]), 0).unwrap();
     let counted = [before, Wiped::scope(&known.rosters)].map(|scope| {
         let word =
             Signed::new(Wiped { author: station(0).key(), generation: 1 }, scope, &station(0));
@@ -92,14 +92,32 @@ fn o6_a_word_of_wiped_shares_from_before_a_recovery_does_not_count_after_it() {
     assert_eq!(counted, [0, 1]);
 }
 
-/// The node has missed the change of the authority's key. A true recovery from a long fork looks the same.
-#[test]
-#[should_panic(expected = "it is misled")]
-fn known_issue_a_stolen_key_and_former_witnesses_make_no_recovery_for_a_sleeper() {
+/// Whether a node takes it that has seen the first so many witnesses replaced, and no change of key.
+fn takes_a_recovery_of_the_charter(replaced: u8, listed: [u8; 4]) -> bool {
     let rosters = &mut Reach::founded(4).known.rosters;
-    for (seat, date) in (0..4).zip((1..).step_by(2)) {
+    for (seat, date) in (0..replaced).zip((1..).step_by(2)) {
         amend(rosters, date, Change::AddWitness(member(witness(4 + seat).key())));
         amend(rosters, date + 1, Change::RemoveWitness(witness(seat).key()));
     }
-    assert!(rosters.add(&recovery_of_the_charter(rosters), 0).is_err(), "it is misled");
+    rosters.add(&recovery_of_the_charter(rosters, listed), 0).is_ok()
+}
+
+#[test]
+fn o14_a_stolen_key_and_former_witnesses_make_no_recovery_for_a_sleeper() {
+    assert!(!takes_a_recovery_of_the_charter(4, [0, 1, 2, 3]));
+    assert!(!takes_a_recovery_of_the_charter(2, [0, 1, 20, 21]));
+}
+
+#[test]
+fn o14_a_recovery_undoes_one_removal_or_any_number_that_present_witnesses_agree_to() {
+    assert!(takes_a_recovery_of_the_charter(1, [0, 1, 20, 21]));
+    assert!(takes_a_recovery_of_the_charter(2, [2, 3, 20, 21]));
+    assert!(takes_a_recovery_of_the_charter(4, [0, 1, 4, 5]));
+}
+
+/// It has missed the change of key, and the removal of these two. A true recovery looks the same.
+#[test]
+#[should_panic(expected = "it is misled")]
+fn known_issue_a_stolen_key_makes_no_recovery_for_a_sleeper_that_has_missed_the_removals() {
+    assert!(!takes_a_recovery_of_the_charter(0, [0, 1, 20, 21]), "it is misled");
 }
