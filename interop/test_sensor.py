@@ -370,3 +370,12 @@ def test_known_issue_a_frozen_gauge_without_a_counter_gives_no_level(station_fil
         gauge.measuring = False
         with samples(station_file(gauge.sensor())) as lines:
             assert not soon(lines, "1000 mm")
+
+
+@pytest.mark.xfail(
+    strict=True, reason="the same bytes are a true 3,076 mm in the order that is set"
+)
+def test_known_issue_a_wrong_byte_order_gives_no_level(gauge, station_file):
+    gauge.registers = [int.from_bytes((1036).to_bytes(2), "little")]
+    with samples(station_file(gauge.sensor())) as lines:
+        assert next(lines) != "3076 mm"

@@ -107,8 +107,10 @@ pub struct TraceFile {
     /// faster than the clock.
     end_ms: i64,
     growths: u64,
-    /// When it last grew, counted like the rows' times.
-    grew_at_ms: i64,
+    /// When it last grew or was first sampled, counted like the rows' times.
+    grew_at_ms: Option<i64>,
+    /// The write that made it grow. Its unended line is read a sample later, and is no new growth.
+    grew_by: Version,
     opened: Version,
     /// Its writer has been seen to end the last line.
     was_ended: bool,
@@ -137,7 +139,8 @@ impl TraceFile {
             logger: None,
             end_ms: trace.end_ms(),
             growths: 0,
-            grew_at_ms: 0,
+            grew_at_ms: None,
+            grew_by: None,
             opened,
             was_ended: is_ended,
             version: opened.filter(|_| is_ended),
@@ -194,12 +197,14 @@ impl TraceFile {
         let end_ms = if self.is_cut_short { end_ms.max(self.end_ms) } else { end_ms };
         let grown_ms = end_ms.saturating_sub(std::mem::replace(&mut self.end_ms, end_ms));
         self.logger = self.logger.filter(|it| it.since_ms <= end_ms);
-        if grown_ms <= 0 {
+        let grew_at_ms = self.grew_at_ms.get_or_insert(now_ms);
+        if grown_ms <= 0 || std::mem::replace(&mut self.grew_by, self.version) == self.version {
             return;
         }
-        let passed_ms = now_ms.saturating_sub(std::mem::replace(&mut self.grew_at_ms, now_ms));
+        let passed_ms = now_ms.saturating_sub(std::mem::replace(grew_at_ms, now_ms));
         let keeps_pace = grown_ms / 2 <= passed_ms.saturating_add(LEAST_AGE_MS);
-        self.growths = if keeps_pace { self.growths + 1 } else { 1 };
+        let has_caught_up = now_ms.saturating_sub(end_ms) <= LEAST_AGE_MS;
+        self.growths = if keeps_pace { self.growths + 1 } else { has_caught_up.into() };
         if self.growths > 1 + u64::from(is_ahead) {
             let gaps_ms = [grown_ms, interval_ms].into_iter();
             let interval_ms = gaps_ms.filter(|it| *it <= LONGEST_INTERVAL_MS).max().unwrap_or(0);
@@ -347,5 +352,30 @@ mod tests {
             let levels_mm = reports(None, steps);
             assert!(levels_mm.iter().all(Option::is_some) && levels_mm[4] == Some(8));
         }
+    }
+
+    #[test]
+    fn a_copy_stays_a_recording_wherever_it_stalls_and_however_short_its_last_piece() {
+        let rows = String::from_iter((1..=300).map(|it| format!("{},2000\n", 5 * it)));
+        for (now, bytes) in
+            [0, 700, 9000].into_iter().flat_map(|it| (680..730).map(move |n| (it, n)))
+        {
+            let dir = tempfile::tempdir().unwrap();
+            let ((mut file, mut trace), mut second) = (open(dir.path(), "0,2000\n", None), now);
+            for piece in rows.as_bytes().chunks(bytes) {
+                file.write_all(piece).unwrap();
+                for _ in 0..3 {
+                    second += 5;
+                    assert_eq!(trace.sample_mm(1000 * second).unwrap_or(2000), 2000);
+                }
+            }
+            assert_eq!(trace.sample_mm(99_000_000).ok(), Some(2000), "{bytes} bytes at {now} s");
+        }
+    }
+
+    #[test]
+    fn a_logger_that_ends_each_line_with_its_next_write_expires() {
+        let steps = [("5,1007", 5), ("", 10), ("\n15,1008", 15), ("", 20), ("", 900)];
+        assert_eq!(reports(None, steps), [Some(1000), Some(1007), Some(1007), Some(1008), None]);
     }
 }
