@@ -43,6 +43,7 @@ def test_a_reinstalled_witness_beside_a_dead_one_votes_on_new_epochs_once_vouche
     epoch = reinstall(basin, "w1")
     command = "basin vouch CONFIG --reach r01 --roster 0"
     wait_for("status to name the command", lambda: command in run("status", basin.directory).stdout)
+    wait_for("fleet to name it", lambda: "`basin vouch`" in run("fleet", basin.directory).stdout)
     assert basin.latest()["epoch"] < epoch
 
     assert vouch(basin, "w1").returncode == 0
@@ -55,7 +56,7 @@ def test_a_reinstalled_witness_beside_a_dead_one_votes_on_new_epochs_once_vouche
     wait_for("no warning", lambda: "forgotten" not in run("status", basin.directory).stdout)
 
 
-def test_two_witnesses_from_backups_settle_no_old_epoch_until_the_last_is_back(basin, tmp_path):
+def test_witnesses_that_are_copied_while_down_settle_old_epochs_beside_a_dead_one(basin, tmp_path):
     homes = {name: basin.config_file(name).parent for name in ("w1", "w2")}
     for name in *homes, "w4":
         basin.kill(name)
@@ -64,11 +65,7 @@ def test_two_witnesses_from_backups_settle_no_old_epoch_until_the_last_is_back(b
     for name, home in homes.items():
         shutil.copytree(home.rename(tmp_path / name), home)
         basin.start(name)
-    wait_for("the warning", lambda: "until w4 answers" in run("status", basin.directory).stdout)
-    wait_for("a new reading", lambda: basin.latest()["epoch"] > epoch + 5)
     old = basin.url(f"/v1/reaches/r01/epochs/{epoch}")
-    assert status_of(old) == 503
-    basin.start("w4")
     wait_for("the old epoch", lambda: status_of(old) == 200)
 
 

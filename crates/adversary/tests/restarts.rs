@@ -177,7 +177,6 @@ fn s3_two_images_of_one_memory_draw_different_nonces() {
                 amendments: setup.amendments.clone(),
                 identity: setup.identity.clone(),
                 pinned_mark: setup.pinned_mark.clone(),
-                is_mark_put_back: false,
                 saved: setup.saved.clone(),
                 entropy: Box::new(System(Arc::clone(&draws))),
                 ..setup

@@ -103,8 +103,6 @@ pub struct Setup {
     pub pinned_key: Option<GroupKey>,
     /// The newest value that was ever saved under [`Label::MARK`], unless that is lost too.
     pub pinned_mark: Option<Vec<u8>>,
-    /// The driver can see that somebody has put that copy in its place, so it may be as old as the disk (C5).
-    pub is_mark_put_back: bool,
     /// What [`Action::Put`] left on the disk. Any of it may be old or missing.
     pub saved: Saved,
     pub entropy: Entropy,

@@ -55,7 +55,6 @@ impl Tape {
             identity: self.identity.clone(),
             pinned_key: key,
             pinned_mark: Some(basin_protocol::recovery::mark::blank()),
-            is_mark_put_back: false,
             saved: disk.values.clone(),
             entropy: Box::new(ChaCha20Rng::seed_from_u64(self.seed ^ now.monotonic_ms)),
             backfill_bytes_per_s: 20_000,

@@ -87,7 +87,6 @@ impl World {
             amendments: node.amendments.clone(),
             identity: node.identity.clone(),
             pinned_key: node.pinned_key,
-            is_mark_put_back: pinned_mark.is_some() && pinned_mark == node.copied_mark,
             pinned_mark,
             saved: node.disk.values.clone(),
             entropy: Box::new(ChaCha20Rng::from_seed(self.dice.r#gen())),

@@ -37,8 +37,6 @@ pub struct Node {
     pub pinned_key: Option<GroupKey>,
     /// Kept beside the key. Only some kinds of [`Loss`](super::Loss) take it.
     pub pinned_mark: Option<Vec<u8>>,
-    /// Its file shows that it is a copy for as long as it holds this mark.
-    pub(super) copied_mark: Option<Vec<u8>>,
     /// The rosters in its configuration, after the charter.
     pub amendments: Vec<Bytes>,
     /// Whether it has destroyed its identity, or was switched off for good. It never starts again.
@@ -125,7 +123,6 @@ impl Node {
             disk: Disk::default(),
             pinned_key: None,
             pinned_mark: None,
-            copied_mark: None,
             amendments: Vec::new(),
             has_left: false,
             blamed: BTreeMap::new(),

@@ -246,9 +246,19 @@ fn k8_to_swap_a_station_makes_no_epoch_undecided_while_a_witness_is_away() {
 /// The last witness is down. A sharing's result reaches just four stations of ten. Then those and the witnesses
 /// lose their power. The last witness starts beside two on empty or old disks. Returns that sharing.
 fn result_hidden(loss: Loss) -> (World, SharingRef) {
+    result_hidden_from(loss, Backup::BeforeThePlan)
+}
+
+enum Backup {
+    BeforeThePlan,
+    /// No record that the other stations know is later than this backup, so nothing shows that it is old.
+    AfterThePlan,
+}
+
+fn result_hidden_from(loss: Loss, taken: Backup) -> (World, SharingRef) {
     let mut world = World::signing(Plan::of(10, 4));
     let witnesses = world.ids(Role::Witness);
-    let backup = copies(&world, &witnesses[..2]);
+    let mut backup = copies(&world, &witnesses[..2]);
     world.crash(witnesses[3]);
     world.run_epochs(1);
     world.lose(|letter, message| match message {
@@ -258,6 +268,12 @@ fn result_hidden(loss: Loss) -> (World, SharingRef) {
         _ => false,
     });
     world.order_a_roster_and_a_sharing();
+    if matches!(taken, Backup::AfterThePlan) {
+        let is_resharing =
+            |world: &World| world.node(4).key_report().is_some_and(|it| it.is_resharing);
+        assert!(world.run_until(MINUTE_MS, is_resharing));
+        backup = copies(&world, &witnesses[..2]);
+    }
     assert!(world.run_until(MINUTE_MS, |world| world.sharings().len() == 2));
     world.run_epochs(4);
     let hidden = world.sharings()[1];
@@ -288,7 +304,7 @@ fn c5_two_old_disks_settle_no_record_in_a_slot_that_few_stations_know() {
 #[test]
 #[should_panic(expected = "the log has forked")]
 fn known_issue_two_witnesses_that_are_put_back_with_their_marks_do_not_fork_the_log() {
-    let (mut world, _) = result_hidden(Loss::Snapshot);
+    let (mut world, _) = result_hidden_from(Loss::Snapshot, Backup::AfterThePlan);
     world.heal();
     let last = world.run_epochs(12).end - 1;
     assert!(world.level_mm(last).is_some());
@@ -312,7 +328,7 @@ fn assert_the_hidden_result_stands(loss: Loss) {
 
 #[test]
 fn k5_stations_on_the_dead_branch_of_a_fork_get_shares_of_the_live_one() {
-    let (mut world, hidden) = result_hidden(Loss::Snapshot);
+    let (mut world, hidden) = result_hidden_from(Loss::Snapshot, Backup::AfterThePlan);
     assert_eq!(world.history.fork.map(|_| ()), Some(()));
     world.heal();
     world.run_recovery(&[]);

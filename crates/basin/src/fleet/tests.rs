@@ -76,6 +76,15 @@ fn the_warnings_of_nodes_that_work_are_quoted_once_each() {
 }
 
 #[test]
+fn a_warning_that_names_a_dead_witness_is_shown_if_it_says_more_than_that() {
+    let mut report = report(0);
+    report.vitals.warning =
+        Some(Text::new("it may need `basin vouch`, and waits until s11 answers"));
+    let notes = beside(Err(Absence::Starting), 0, report).notes;
+    assert!(notes.iter().any(|it| it.contains("`basin vouch`")), "{notes:?}");
+}
+
+#[test]
 fn one_lying_or_dead_witness_changes_nothing_but_its_own_line() {
     let blackens = HealthReport {
         signed: None,

@@ -92,7 +92,8 @@ pub fn notes(view: &ReachView, has_key: bool, is_confirmed: bool) -> Vec<String>
     }
     // Every node warns of a witness that is down, which has a line of its own.
     for witness in view.witnesses.iter().filter(|it| !it.up) {
-        warnings.retain(|text, _| !text.to_string().split(' ').any(|word| word == witness.name));
+        let unreachable = format!("cannot reach {} at ", witness.name);
+        warnings.retain(|text, _| !text.to_string().starts_with(&unreachable));
     }
     let warning =
         |(text, names): (_, Vec<_>)| format!("a warning from {}: \"{text}\"", list(&names));

@@ -11,7 +11,7 @@ use basin_protocol::{Identity, Role, Setup};
 use rand_core::OsRng;
 
 use crate::store::{Disk, Store};
-use crate::{clock, copies, keys};
+use crate::{clock, keys};
 
 /// It borrows nothing, so a disk thread can do the work.
 pub struct Opening {
@@ -29,9 +29,7 @@ impl Opening {
         let Self { role, state_dir, pin_path, rosters, archive, identity, backfill_bytes_per_s } =
             self;
         let (mut store, mut saved) = Store::open(&state_dir)?;
-        let mark_path = keys::mark_path(&pin_path);
-        let is_mark_put_back = copies::is_a_copy(&mark_path);
-        let pinned_mark = store.pin_mark(&mark_path);
+        let pinned_mark = store.pin_mark(&keys::mark_path(&pin_path));
         if role == Role::Witness {
             store.pin_spares(&pin_path, &mut saved, pinned_mark.is_some())?;
         }
@@ -47,7 +45,6 @@ impl Opening {
             identity,
             pinned_key: keys::load_pin(&pin_path)?,
             pinned_mark,
-            is_mark_put_back,
             saved,
             entropy: Box::new(OsRng),
             backfill_bytes_per_s,

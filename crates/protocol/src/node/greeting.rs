@@ -233,6 +233,8 @@ impl Node {
                 return Ok(());
             }
         }
+        let (recovery, at) = self.known.recovering(turn.now, turn.ledger);
+        recovery.compare_the_mark_with_the_log(at);
         let misses = welcome.outcomes.settled.iter().filter(|it| it.value == Verdict::Missed);
         let misses = Vec::from_iter(misses.map(|it| it.span));
         self.on_outcomes(turn, from, welcome.outcomes, false)?;

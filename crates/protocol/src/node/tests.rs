@@ -26,7 +26,6 @@ pub(super) fn start_on(reach: &Reach, saved: crate::machine::Saved) -> Node {
         identity: witness(0),
         pinned_key: reach.known.log.key(),
         pinned_mark: Some(encode(&[1, reach.first_epoch() + 1, 0, 0, 0])),
-        is_mark_put_back: false,
         saved,
         entropy: entropy(7),
         backfill_bytes_per_s: 0,

@@ -55,6 +55,11 @@ pub fn is_mark(bytes: &[u8]) -> bool {
     Found::decode(bytes).is_some()
 }
 
+/// Whether this mark's count of saves follows the clock. That of an older format need not.
+pub(super) fn is_dated(bytes: &[u8]) -> bool {
+    bytes.starts_with(&HEADER)
+}
+
 impl Mark {
     /// The newest of the disk's marks and the copy, with what the start shows to be lost.
     pub fn load(setup: &Setup, held: HeldLocks) -> Self {
@@ -67,9 +72,6 @@ impl Mark {
         let has_taken_part = setup.pinned_key.is_some();
         let needs_a_copy = setup.saved.is_empty() || matches!(own, Found::Present(_));
         let is_lost = has_taken_part && needs_a_copy && copy.is_none();
-        // The upgrade from an older format may have had every node's files copied at once.
-        let is_put_back =
-            has_taken_part && setup.is_mark_put_back && matches!(copy, Some(Found::Present(_)));
         let newer = copy.filter(|it| has_taken_part && it.saves() > own.saves());
         let is_disk_old = newer.is_some();
         let mut mark = match newer.unwrap_or(own) {
@@ -81,7 +83,6 @@ impl Mark {
             mark.forgotten_before = mark.forgotten_before.max(mark.signed_before);
         }
         match setup.role {
-            _ if is_put_back => mark.forgotten_before = Epoch::MAX,
             _ if !is_lost => {}
             Role::Station => mark.forgotten_before = Epoch::MAX,
             Role::Witness => mark.standing = Standing::UNDATED,

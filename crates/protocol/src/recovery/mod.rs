@@ -11,7 +11,7 @@
 //! else says that it has forgotten too. Every lock since that round is of the settled value.
 //!
 //! A witness without a mark may have forgotten rosters as well, and votes on nothing: see [`Standing`].
-//! One whose mark may be an old copy waits as `put_back.rs` says.
+//! One whose mark proves to be an old copy waits as `put_back.rs` says.
 //!
 //! This file holds the states and their changes, and `voting.rs` answers [`Recovery::may_vote`].
 
@@ -31,6 +31,7 @@ use serde::{Deserialize, Serialize};
 pub use self::greeting::{Greeting, Told};
 use self::lock_rounds::{LockRounds, Run};
 use self::mark::Mark;
+use self::put_back::MarkAtTheStart;
 pub use self::situation::Situation;
 pub use self::voting::Slots;
 use crate::consensus::{Lock, Span};
@@ -108,6 +109,8 @@ pub struct Recovery {
     is_vouched_for: bool,
     /// It is a witness that started with no pinned key, mark or data, as a founder does.
     seems_a_founder: bool,
+    /// How far its mark reached at the start, until the log shows that the mark was old.
+    at_the_start: Option<MarkAtTheStart>,
     /// As much of the archive's damage as it has dealt with.
     damage: Damage,
 }
@@ -124,6 +127,7 @@ impl Recovery {
             lacking_slots_before: 0,
             is_vouched_for: false,
             seems_a_founder: false,
+            at_the_start: None,
             damage: Damage::default(),
         }
     }
@@ -138,6 +142,7 @@ impl Recovery {
                 && setup.pinned_key.is_none()
                 && setup.pinned_mark.is_none()
                 && setup.saved.is_empty(),
+            at_the_start: MarkAtTheStart::of(setup, &mark),
             lacking: mark.epochs.clone(),
             lacking_slots_before: mark.slots_before,
             mark,

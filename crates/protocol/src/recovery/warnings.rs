@@ -1,4 +1,6 @@
 //! What a witness that abstains tells its keeper: whom it waits for, and the way out.
+//!
+//! Each warning names its command early, since `basin fleet` is told only the first 120 characters.
 
 use basin_reading::{NodeKey, Page};
 
@@ -6,7 +8,7 @@ use super::{Forgotten, Recovery, Situation, Standing};
 use crate::consensus::Span;
 use crate::roster::KnownRoster;
 
-const WAY_OUT: &str = "If that lasts, it takes `basin recover`";
+const WAY_OUT: &str = "may need `basin recover`";
 
 impl Recovery {
     pub fn warnings(&self, at: Situation) -> Vec<String> {
@@ -20,11 +22,13 @@ impl Recovery {
         let of_epochs = self.forgotten_epochs(at).next().map(|span| {
             let why = self.why(at, at.rosters.at(span.first), |it| it.has_any_of(span));
             let epoch = span.first;
-            format!("this witness has forgotten its votes on epoch {epoch}{why}. {WAY_OUT}")
+            format!("this witness {WAY_OUT}: it has forgotten its votes on epoch {epoch}{why}")
         });
         let of_the_log = self.roster_of_a_forgotten_record(at).map(|roster| {
             let why = self.why(at, roster, |it| it.has_the_next_record(at));
-            format!("this witness has forgotten its votes on the log's next record{why}. {WAY_OUT}")
+            format!(
+                "this witness {WAY_OUT}: it has forgotten its votes on the log's next record{why}"
+            )
         });
         [of_epochs, of_the_log, self.of_a_mark_that_was_put_back(at), self.of_the_stations(at)]
             .into_iter()
@@ -37,8 +41,8 @@ impl Recovery {
         let (why, reach) = (self.why(at, roster, |it| it.everything), roster.reach);
         let generation = roster.generation;
         format!(
-            "this witness has no mark and votes on nothing{why}. Run `basin recover`. Or, if the authority \
-             confirms that roster {generation} is the newest and no recovery is under way, \
+            "this witness may need `basin vouch` or `basin recover`: it has no mark and votes on nothing{why}. \
+             If the authority confirms that roster {generation} is the newest and no recovery is under way, run \
              `basin vouch CONFIG --reach {reach} --roster {generation}` there"
         )
     }
@@ -51,12 +55,12 @@ impl Recovery {
         (at.is_seated(at.rosters.at(epoch)) && !self.has_heard_the_signers(at, epoch)).then(|| {
             let is_older = |it: &KnownRoster| it.generation < at.rosters.at(epoch).generation;
             let retire = match at.holders().any(is_older) {
-                true => "The holders of old shares count too, until `basin retire` erases those. ",
+                true => ". The holders of old shares count too, until `basin retire` erases those",
                 false => "",
             };
             format!(
-                "this witness has restarted, and too few stations that remember epoch {epoch} have \
-                 answered it. {retire}{WAY_OUT}"
+                "this witness {WAY_OUT}: it has restarted, and hears too few stations that remember \
+                 epoch {epoch}{retire}"
             )
         })
     }

@@ -53,7 +53,6 @@ fn node(reach: &Reach, saved: &Saved) -> Node {
         identity: station(0),
         pinned_key: None,
         pinned_mark: None,
-        is_mark_put_back: false,
         saved: saved.clone(),
         entropy: entropy(reach.now_ms),
         backfill_bytes_per_s: 0,

@@ -158,7 +158,6 @@ impl World {
             identity: Arc::clone(&self.identities[number]),
             pinned_key: None,
             pinned_mark: Some(basin_protocol::recovery::mark::blank()),
-            is_mark_put_back: false,
             saved: self.hosts[number].disk.clone(),
             entropy: Box::new(ChaCha20Rng::seed_from_u64(self.now_ms - START_MS + number as u64)),
             backfill_bytes_per_s: 0,
