@@ -11,3 +11,5 @@
 **Tests.** `forgetting/restored.rs`, `c5_a_copy_is_seen_…`, `test_two_witnesses_from_backups_…`.
 
 **Cost.** None for a restart or a power cut. Witnesses whose files were copied wait for a dead one until `basin vouch`. If most stations' files are copied at once, the epochs of that stop need 29 answers.
+
+**Later.** That cost broke the contract, and [bug 720](bug-720-copied-files-left-epochs-unknown.md) replaced the test of the file's times.
