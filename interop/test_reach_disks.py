@@ -1,6 +1,7 @@
 """A fault of one reach's disk stays in that reach, also at a start."""
 
 import contextlib
+import os
 import subprocess
 from pathlib import Path
 
@@ -59,6 +60,24 @@ def test_a_witness_stops_though_a_disk_hangs(tmp_path):
                 wait_for("it to be stuck", lambda: status_of(health) == 503)
                 witness.terminate()
                 assert witness.wait(timeout=60) in (0, 1)
+        finally:
+            witness.kill()
+            witness.wait()
+
+
+def test_a_witness_stops_though_a_read_hangs_as_it_starts(tmp_path):
+    with small_basin(tmp_path) as basin:
+        basin.up()
+        basin.kill("w1")
+        file = basin.config_file("w1").parent / "data/addresses.json"
+        file.unlink(missing_ok=True)
+        os.mkfifo(file)
+        witness = subprocess.Popen(basin.cluster.processes["w1"].argv)
+        try:
+            # This returns once the witness is reading the file.
+            with file.open("w"):
+                witness.terminate()
+                assert witness.wait(timeout=60) == 1
         finally:
             witness.kill()
             witness.wait()

@@ -6,15 +6,16 @@ use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use rustix::fs::{FlockOperation, flock};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::low_level::pipe;
 
 pub use self::logging::{flush_log, note, start_logging};
 use crate::files;
@@ -34,8 +35,8 @@ pub struct Signals {
     stop: Arc<AtomicBool>,
     /// By SIGHUP.
     pub reload: Arc<AtomicBool>,
-    /// Dropping it tells the thread which limits a stop that the node has stopped.
-    stopping: OnceLock<Sender<()>>,
+    /// Dropping it tells [`limit_the_stop`] that the node has stopped.
+    _running: Sender<()>,
 }
 
 impl Signals {
@@ -43,29 +44,34 @@ impl Signals {
         let (stop, reload) = (Arc::default(), Arc::default());
         for (signal, flag) in [(SIGTERM, &stop), (SIGINT, &stop), (SIGHUP, &reload)] {
             signal_hook::flag::register(signal, Arc::clone(flag))?;
-            signal_hook::low_level::pipe::register(signal, bell.rope()?)?;
+            pipe::register(signal, bell.rope()?)?;
         }
-        Ok(Self { stop, reload, stopping: OnceLock::new() })
+        Ok(Self { stop, reload, _running: limit_the_stop()? })
     }
 
-    /// Whether the node is to stop. From then on a disk that hangs cannot keep the process alive: it ends as
-    /// in a crash, which loses nothing that it has sent or served.
     pub fn must_stop(&self) -> bool {
-        const PATIENCE: Duration = Duration::from_secs(20);
-        let limit = || {
-            let (stopping, stopped) = mpsc::channel();
-            let watch = move || {
-                if stopped.recv_timeout(PATIENCE) == Err(RecvTimeoutError::Timeout) {
-                    tracing::error!("a disk does not answer: stopping without it");
-                    flush_log();
-                    std::process::exit(1);
-                }
-            };
-            std::thread::Builder::new().name("stopping".into()).spawn(watch).ok();
-            stopping
-        };
-        self.stop.load(Relaxed).then(|| self.stopping.get_or_init(limit)).is_some()
+        self.stop.load(Relaxed)
     }
+}
+
+/// Ends the process if the result has not been dropped soon after SIGTERM or SIGINT. That is a crash, which
+/// loses nothing that was sent or served. It takes a thread of its own, since any other may hang on a disk.
+fn limit_the_stop() -> io::Result<Sender<()>> {
+    const PATIENCE: Duration = Duration::from_secs(20);
+    let (bell, (running, stopped)) = (Bell::new()?, mpsc::channel());
+    for signal in [SIGTERM, SIGINT] {
+        pipe::register(signal, bell.rope()?)?;
+    }
+    let watch = move || {
+        while !bell.wait(None) {}
+        if stopped.recv_timeout(PATIENCE) == Err(RecvTimeoutError::Timeout) {
+            tracing::error!("a disk does not answer: stopping without it");
+            flush_log();
+            std::process::exit(1);
+        }
+    };
+    let thread = std::thread::Builder::new().name("stopping".into());
+    thread.stack_size(basin_archive::STACK_BYTES).spawn(watch).map(|_| running)
 }
 
 /// systemd takes a death by SIGHUP for a clean end, and would not start the process again.
