@@ -188,6 +188,10 @@ impl Link {
         }
     }
 
+    pub fn announce(&mut self) {
+        self.is_news |= self.is_connected() && !self.is_caller();
+    }
+
     pub fn host_to_locate(&self) -> Option<&str> {
         let dialler = self.dialler.as_ref()?;
         (!self.is_connected()).then_some(&dialler.host)
@@ -322,7 +326,9 @@ impl Link {
             Ending::Forgotten => {}
         }
         let was_newest = at >= self.sessions.len();
-        self.is_news |= was_newest && self.is_connected() && !self.is_caller();
+        if was_newest {
+            self.announce();
+        }
     }
 
     /// Does all that is due: dials, reads, sends.
