@@ -143,7 +143,11 @@ impl ReportFiles {
         let (_writing, unsynced) = (lock(&self.writing), lock(&self.unsynced).clone());
         for number in unsynced {
             let path = path(&self.dir, number, REPORTS);
-            let synced = File::open(&path).and_then(|it| it.sync_data());
+            let synced = match File::open(&path) {
+                // Somebody has deleted it, which must not keep the later files from being synced.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+                file => file.and_then(|it| it.sync_data()),
+            };
             synced.and_then(|()| durable::sync_parent(&path)).map_err(at(&path))?;
             lock(&self.unsynced).remove(&number);
         }
@@ -200,7 +204,7 @@ impl ReportFiles {
         let path = path(&self.dir, number, REPORTS);
         lock(&self.numbers).remove(&number);
         lock(&self.unsynced).remove(&number);
-        fs::remove_file(&path).map_err(at(&path))?;
+        durable::remove_if_present(&path).map_err(at(&path))?;
         Finding::ALL.into_iter().for_each(|finding| self.forget(number, finding));
         Ok(())
     }

@@ -1,14 +1,14 @@
 //! The voucher of each roster, which a relay keeps for good, since it names the authors of the reports.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock};
+use std::{fs, io};
 
 use basin_reading::{Epoch, GroupKey, SignedVoucher};
 
 use crate::durable::{self, PUBLIC_MODE};
-use crate::store::files::{at, list, path};
+use crate::store::files::{self, at, may_pass};
 use crate::wire::VoucherJson;
 use crate::{StoreError, lock};
 
@@ -28,27 +28,52 @@ impl Vouchers {
         Self { dir: dir.into(), held: OnceLock::new(), writing: Mutex::default() }
     }
 
-    fn held(&self, key: &GroupKey) -> &Mutex<ByDate> {
-        let genuine = |from_epoch| {
-            let path = path(&self.dir, from_epoch, EXTENSION);
-            let json = fs::read(&path).ok().and_then(|it| serde_json::from_slice(&it).ok());
-            let signed = json.map(|it: VoucherJson| SignedVoucher::from(it));
-            let Some(signed) = signed.filter(|it| it.verify(key).is_ok()) else {
-                tracing::warn!(path = %path.display(), "a voucher is damaged: peers are asked for it");
-                return None;
-            };
-            Some((signed.voucher.from_epoch, Arc::new(signed)))
+    /// After an error, the next call reads the files again.
+    fn held(&self, key: &GroupKey) -> io::Result<&Mutex<ByDate>> {
+        match self.held.get() {
+            Some(held) => Ok(held),
+            None => self.read_all(key).map(|all| self.held.get_or_init(|| all.into())),
+        }
+    }
+
+    fn read_all(&self, key: &GroupKey) -> io::Result<ByDate> {
+        let mut all = ByDate::new();
+        for entry in fs::read_dir(&self.dir)? {
+            let path = entry?.path();
+            if path.to_string_lossy().ends_with(EXTENSION) {
+                match self.read(&path, key)? {
+                    Some(signed) => _ = all.insert(signed.voucher.from_epoch, signed.into()),
+                    None => tracing::warn!(
+                        path = %path.display(),
+                        "a voucher is damaged: peers are asked for it"
+                    ),
+                }
+            }
+        }
+        Ok(all)
+    }
+
+    /// `None` unless the file holds a genuine voucher of the date in its name.
+    fn read(&self, path: &Path, key: &GroupKey) -> io::Result<Option<SignedVoucher>> {
+        let bytes = match fs::read(path) {
+            Err(error) if may_pass(&error) => return Err(error),
+            bytes => bytes.unwrap_or_default(),
         };
-        let dates = || list(&self.dir, EXTENSION).into_iter().flatten();
-        self.held.get_or_init(|| ByDate::from_iter(dates().filter_map(genuine)).into())
+        let signed = serde_json::from_slice::<VoucherJson>(&bytes).ok().map(SignedVoucher::from);
+        Ok(signed.filter(|it| self.path(it.voucher.from_epoch) == path && it.verify(key).is_ok()))
+    }
+
+    fn path(&self, from_epoch: Epoch) -> PathBuf {
+        files::path(&self.dir, from_epoch, EXTENSION)
     }
 
     /// Keeps a verified voucher, unless it has one of that date which is as new.
     pub fn keep(&self, key: &GroupKey, signed: Arc<SignedVoucher>) -> Result<(), StoreError> {
         let (_writing, from_epoch) = (lock(&self.writing), signed.voucher.from_epoch);
+        let held = self.held(key).map_err(at(&self.dir))?;
         if self.at(key, from_epoch).is_none_or(|it| signed.voucher.replaces(&it.voucher)) {
             self.save(&signed)?;
-            lock(self.held(key)).insert(from_epoch, signed);
+            lock(held).insert(from_epoch, signed);
         }
         Ok(())
     }
@@ -56,18 +81,18 @@ impl Vouchers {
     /// Writes those again whose files are gone.
     pub fn save_the_lost(&self) -> Result<(), StoreError> {
         let (_writing, held) = (lock(&self.writing), self.held.get().map(|it| lock(it).clone()));
-        let is_lost = |from_epoch| !path(&self.dir, from_epoch, EXTENSION).exists();
+        let is_lost = |from_epoch| !self.path(from_epoch).exists();
         held.iter().flatten().filter(|it| is_lost(*it.0)).try_for_each(|it| self.save(it.1))
     }
 
     fn save(&self, signed: &SignedVoucher) -> Result<(), StoreError> {
-        let path = path(&self.dir, signed.voucher.from_epoch, EXTENSION);
+        let path = self.path(signed.voucher.from_epoch);
         let json = serde_json::json!(VoucherJson::from(signed)).to_string();
         durable::replace(&path, json.as_bytes(), PUBLIC_MODE).map_err(at(&path))
     }
 
     /// The newest among those dated at or before the epoch.
     pub fn at(&self, key: &GroupKey, epoch: Epoch) -> Option<Arc<SignedVoucher>> {
-        lock(self.held(key)).range(..=epoch).next_back().map(|(_, it)| it.clone())
+        lock(self.held(key).ok()?).range(..=epoch).next_back().map(|(_, it)| it.clone())
     }
 }

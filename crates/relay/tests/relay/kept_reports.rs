@@ -89,6 +89,35 @@ fn reports_stay_while_the_relay_cannot_tell_whether_they_are_of_a_flood() {
     assert_eq!(Flooded::new(false).prune(7, place(3000, None)), [true, false]);
 }
 
+#[test]
+fn a_file_that_is_deleted_by_hand_keeps_no_other_from_being_synced_and_judged() {
+    let mut relay = Flooded::new(true);
+    let [_, calm] = relay.epochs;
+    let number = calm / ReportFiles::span_of(calm).count() as u64;
+    fs::remove_file(relay.rig.config.data_dir.join(format!("v2-{number:010}.reports"))).unwrap();
+    relay.node.archive.sync_reports().unwrap();
+    assert_eq!(relay.prune(20, place(3000, None)), [true, false]);
+    assert_eq!(relay.prune(7, place(30_000, None)), [true, false]);
+}
+
+#[test]
+fn neither_a_stray_file_nor_a_failed_listing_loses_the_vouchers() {
+    let rig = by_the_minute(1);
+    let (key, first_epoch) = (rig.group.key(), rig.first_epoch);
+    let [before, after] = [(); 2].map(|()| keeper(&rig));
+    for node in [&before, &after] {
+        node.archive.publish_key(Keyed { key, first_epoch, proof: "proof".into() });
+    }
+    let genuine = rig.group.vouch_for(rig.rosters.charter());
+    before.archive.keep_voucher(genuine.clone()).unwrap();
+    let (dir, away) = (&rig.config.data_dir, rig.config.data_dir.with_extension("away"));
+    fs::write(dir.join("copy.voucher"), "").unwrap();
+    fs::rename(dir, &away).unwrap();
+    assert_eq!(after.archive.voucher_at(first_epoch), None);
+    fs::rename(away, dir).unwrap();
+    assert_eq!(after.archive.voucher_at(first_epoch), Some(genuine));
+}
+
 /// A peer that holds the reports of these epochs, and every voucher.
 fn peer_with(rig: &mut Rig, epochs: &[Epoch]) -> Node {
     let mut peer = Node::new(1, rig.group.schedule);
