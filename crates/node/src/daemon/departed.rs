@@ -9,10 +9,9 @@ use anyhow::Result;
 use basin_archive::Status;
 use basin_protocol::roster::Rosters;
 use basin_protocol::{Identity, Role};
-use tracing::{error, info};
+use tracing::info;
 
 use super::reaches::{Reaches, Serve};
-use super::task::stopped_warning;
 use super::{Hooks, Plan, Served, add_published_rosters};
 use crate::config::opener::RETRY;
 use crate::mail::Bell;
@@ -56,15 +55,11 @@ impl Departed<'_> {
     }
 
     fn keep_trying(&self, served: &Served) {
-        let mut is_told = false;
+        let mut is_news = true;
         while let Err(why) = self.leave(served)
             && !self.signals.must_stop()
         {
-            let warning = stopped_warning(served, &why);
-            if !std::mem::replace(&mut is_told, true) {
-                error!("{warning}");
-            }
-            publish_status(served, warning);
+            served.tell_of_a_stop(&why, std::mem::take(&mut is_news), outside());
             thread::park_timeout(RETRY);
         }
     }
@@ -75,7 +70,7 @@ impl Departed<'_> {
         }
         self.erase_secrets(&served.rosters)?;
         self.follow_from_outside(served)?;
-        publish_status(served, DEPARTED.into());
+        served.archive.publish_status(Status { warnings: vec![DEPARTED.into()], ..outside() });
         Ok(())
     }
 
@@ -113,7 +108,6 @@ impl Departed<'_> {
     }
 }
 
-fn publish_status(served: &Served, warning: String) {
-    let status = Status { warnings: vec![warning], is_outside: true, ..Status::default() };
-    served.archive.publish_status(status);
+fn outside() -> Status {
+    Status { is_outside: true, ..Status::default() }
 }

@@ -121,15 +121,7 @@ impl<'a> ReachTask<'a> {
         if self.parts.is_none() || failed.len() == reaches && !awaits_room {
             return Err(why);
         }
-        let warning = stopped_warning(&self.served, &why);
-        if is_news {
-            error!("{warning}");
-        }
-        archive.publish_status(Status {
-            is_cut_off: true,
-            warnings: vec![warning],
-            ..Status::default()
-        });
+        self.served.tell_of_a_stop(&why, is_news, Status { is_cut_off: true, ..Status::default() });
         self.retry_at = Some(Instant::now() + RETRY);
         Ok(())
     }
@@ -197,8 +189,16 @@ impl<'a> ReachTask<'a> {
     }
 }
 
-pub fn stopped_warning(served: &Served, why: &anyhow::Error) -> String {
-    format!("{} has stopped here, and keeps trying to start: {why:#}", served.archive.reach())
+impl Served {
+    /// Publishes this status, with the warning that the reach has stopped. Only news goes into the log.
+    pub(super) fn tell_of_a_stop(&self, why: &anyhow::Error, is_news: bool, status: Status) {
+        let reach = self.archive.reach();
+        let warning = format!("{reach} has stopped here, and keeps trying to start: {why:#}");
+        if is_news {
+            error!("{warning}");
+        }
+        self.archive.publish_status(Status { warnings: vec![warning], ..status });
+    }
 }
 
 fn is_a_full_disk(why: &anyhow::Error) -> bool {

@@ -198,6 +198,17 @@ impl State {
     }
 }
 
+/// Why a thread's [`Pool::work`] has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    /// Another thread took its place during its last turn. The node goes on.
+    Replaced,
+    /// Its last turn has ended the node.
+    TaskEnded,
+    /// Something else has.
+    NodeEnded,
+}
+
 pub struct Pool<'a, T> {
     scheduler: &'a Scheduler,
     /// A task is taken out for its turn.
@@ -218,10 +229,8 @@ impl<'a, T: Task> Pool<'a, T> {
     }
 
     /// The work of one thread, until the node ends or a task fails. The others then close the tasks.
-    /// A thread also ends after a turn in which another has taken its place.
-    /// Returns whether it was one of this thread's turns that ended the node.
-    pub fn work(&self) -> Result<bool> {
-        let (thread, mut has_ended_it) = (gettid(), false);
+    pub fn work(&self) -> Result<Exit> {
+        let (thread, mut exit) = (gettid(), Exit::NodeEnded);
         let (scheduler, mut events) = (self.scheduler, Vec::with_capacity(EVENTS_AT_ONCE));
         while let Some((id, turn, has_packets)) =
             scheduler.next_turn(thread, &mut events).context("cannot wait for the sockets")?
@@ -235,20 +244,22 @@ impl<'a, T: Task> Pool<'a, T> {
                 epoll::modify(&scheduler.epoll, &task, EventData::new_u64(id as u64), ONCE)?;
             }
             lock(&self.tasks).insert(id, task);
-            has_ended_it = needs.is_none();
-            let Some(needs) = needs else { break };
+            let Some(needs) = needs else {
+                exit = Exit::TaskEnded;
+                break;
+            };
             let (now, mut state) = (Instant::now(), lock(&scheduler.state));
             state.has_packets[id] |= is_unwatched;
             state.busy += now - began;
             state.queue.finish(id, turn, now - began, needs, now);
             if !state.crew.end_turn(id, scheduler.threads) && !state.is_ending {
                 scheduler.leave_to_sleepers(state, now);
-                return Ok(false);
+                return Ok(Exit::Replaced);
             }
         }
         scheduler.end();
         std::iter::from_fn(|| lock(&self.tasks).pop_first())
             .try_for_each(|(_, task)| task.close())?;
-        Ok(has_ended_it)
+        Ok(exit)
     }
 }

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use basin_reading::ReachId;
 
 use super::queue::{Id, Needs, Postponed, Queue, Turn};
-use super::{Pool, Scheduler, Task};
+use super::{Exit, Pool, Scheduler, Task};
 
 const PERIOD_MS: u64 = 5000;
 const STEPS: usize = 5;
@@ -291,7 +291,9 @@ fn a_pool_that_ends_among_turns_closes_every_task_without_an_error() {
             let threads = [(); 4].map(|()| scope.spawn(|| pool.work()));
             thread::sleep(Duration::from_millis(1));
             scheduler.end();
-            threads.into_iter().for_each(|it| assert!(!it.join().unwrap().unwrap()));
+            threads
+                .into_iter()
+                .for_each(|it| assert_eq!(it.join().unwrap().unwrap(), Exit::NodeEnded));
         });
         assert_eq!(closed.load(Relaxed), 4);
     }
