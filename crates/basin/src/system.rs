@@ -3,15 +3,11 @@
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::Command;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+pub use basin_archive::now_ms;
 pub use basin_node::note;
 use tokio::signal::unix::{Signal, SignalKind, signal};
-
-pub fn now_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
-}
 
 pub fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::{Arc, Mutex, PoisonError, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
 use anyhow::Result;
+use basin_archive::lock;
 use tokio::sync::oneshot;
 
 const RETRY_EVERY: Duration = Duration::from_secs(1);
@@ -43,7 +44,7 @@ impl Writer {
     pub fn save(&mut self, what: String, write: impl Fn() -> Result<()> + Send + 'static) {
         let (untried, tried) = oneshot::channel();
         let job = Job { write: Box::new(write), untried: Some(untried) };
-        self.jobs.lock().unwrap_or_else(PoisonError::into_inner).insert(what, job);
+        lock(&self.jobs).insert(what, job);
         self.awaited.push(tried);
         self.bell.try_send(()).ok();
     }
@@ -61,14 +62,13 @@ impl Writer {
 }
 
 fn try_each(jobs: &Jobs) {
-    let jobs = || jobs.lock().unwrap_or_else(PoisonError::into_inner);
-    let taken = std::mem::take(&mut *jobs());
+    let taken = std::mem::take(&mut *lock(jobs));
     for (what, mut job) in taken {
         let Err(error) = (job.write)() else { continue };
         if let Some(_first_try) = job.untried.take() {
             tracing::warn!(error = format!("{error:#}"), "cannot save {what}");
         }
-        jobs().entry(what).or_insert(job);
+        lock(jobs).entry(what).or_insert(job);
     }
 }
 

@@ -50,11 +50,11 @@ impl Evidence {
         // No more wait for the disk than it would take.
         let slot = reading.epoch % MAX_FILES_A_REACH as u64;
         let what = format!("the evidence of {}, item {slot}", reading.reach);
-        writer.save(what, move || this.keep(pair).map(drop));
+        writer.save(what, move || this.keep(pair));
     }
 
-    /// Gives the file's path, unless this epoch or this reach has evidence enough already.
-    fn keep(&self, pair: [SignedReading; 2]) -> Result<Option<PathBuf>> {
+    /// Writes the file, unless this epoch or this reach has evidence enough already.
+    fn keep(&self, pair: [SignedReading; 2]) -> Result<()> {
         // Somebody may have moved the directory away, with older evidence in it.
         if !self.dir.exists() {
             Self::open(&self.dir)?;
@@ -67,7 +67,7 @@ impl Evidence {
             Err(_) => self.count(reading.reach)? >= MAX_FILES_A_REACH,
         };
         if is_needless {
-            return Ok(None);
+            return Ok(());
         }
         if let Err(error) = replace(&path, Self::text(pair).as_bytes(), PUBLIC_MODE) {
             // An empty file fits on a full disk, and keeps the alarm.
@@ -75,7 +75,7 @@ impl Evidence {
             marked.and_then(|_| sync_parent(&path)).ok();
             return Err(error).with_context(|| format!("cannot write {}", path.display()));
         }
-        Ok(Some(path))
+        Ok(())
     }
 
     /// A JSON array of the two outcomes, as the HTTP API would give them.
@@ -94,8 +94,9 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let evidence = Evidence::open(dir.path()).unwrap();
         let keep = |epoch, level_mm| evidence.keep([signed(epoch, 0), signed(epoch, level_mm)]);
-        assert_eq!(keep(0, 1).unwrap(), Some(dir.path().join("r07-0.json")));
-        assert_eq!(keep(0, 2).unwrap(), None);
+        keep(0, 1).and_then(|()| keep(0, 2)).unwrap();
+        let kept = fs::read_to_string(dir.path().join("r07-0.json")).unwrap();
+        assert_eq!(kept, Evidence::text([signed(0, 0), signed(0, 1)]));
         for epoch in 1..MAX_FILES_A_REACH as u64 + 5 {
             keep(epoch, 1).unwrap();
         }

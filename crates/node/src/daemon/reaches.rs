@@ -1,11 +1,11 @@
 //! The reaches that a node has opened. A witness gains more on SIGHUP, and when a faulty disk comes back.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use basin_protocol::Role;
 use basin_reading::NodeKey;
-use std::sync::Arc;
 use tracing::{info, warn};
 
 use super::{Plan, Served, member};

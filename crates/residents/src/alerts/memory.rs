@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use basin_archive::lock;
 use basin_reading::ReachId;
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
@@ -84,8 +85,4 @@ impl AlertMemory {
         let (path, given) = (self.path(reach), reach.given.borrow().clone());
         spawn_blocking(move || (saved::save(&path, &given), turn).0).await?
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -1,8 +1,9 @@
 //! The file in which a reach's alerts outlast a restart: a line of JSON, and a line with its checksum.
 
-use std::fs;
-use std::io::{self, Write};
 use std::path::Path;
+use std::{fs, io};
+
+use basin_archive::durable::{PRIVATE_MODE, replace};
 
 use super::format5;
 use super::given::Given;
@@ -41,10 +42,5 @@ pub fn load(path: &Path, settings: &Settings, site: &str, now_ms: u64) -> Given 
 }
 
 pub fn save(path: &Path, given: &Given) -> io::Result<()> {
-    let dir = path.parent().unwrap_or(path);
-    let mut file = tempfile::NamedTempFile::new_in(dir)?;
-    file.write_all(with_checksum(&serde_json::to_string(given)?).as_bytes())?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    fs::File::open(dir)?.sync_all()
+    replace(path, with_checksum(&serde_json::to_string(given)?).as_bytes(), PRIVATE_MODE)
 }
