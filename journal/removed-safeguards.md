@@ -38,4 +38,4 @@ A hoarding witness now does, and the simulator finds the false `missed` at its t
 ## Removals that no test notices
 
 A later run found entries whose attack passes without the rule. Eleven of them now name a unit test of that rule alone.
-`c5-readings-are-repeated` and `o14-dropped-misses` have none yet. Why the attacks pass was not traced.
+`c5-readings-are-repeated` and `o14-dropped-misses` have since got theirs. Why the attacks pass was not traced.

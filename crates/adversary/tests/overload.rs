@@ -121,18 +121,22 @@ fn k3_bad_dealers_cannot_hold_a_swap_up_on_starved_machines() {
     assert_eq!(holders_after_a_starved_swap(Strategy::BadDealer, 15, 0), 16);
 }
 
-/// How many of 12 epochs are not signed on time among 14 liars and a lying witness, if each honest node
-/// has one processor among so many.
-fn late_on_shared_processors(strategy: Strategy, sharers: u64, seed: u64) -> usize {
+fn shared_among(sharers: u64) -> Prices {
     let Prices { sent_message_us, received_message_us, received_kb_us } = Prices::MEASURED;
-    let mut world = World::signing(Plan::of(30, 4).seed(seed));
-    world.form_gang(&Vec::from_iter(16..31), strategy);
-    world.run_epochs(3);
-    world.plan.prices = Some(Prices {
+    Prices {
         sent_message_us: sharers * sent_message_us,
         received_message_us: sharers * received_message_us,
         received_kb_us: sharers * received_kb_us,
-    });
+    }
+}
+
+/// How many of 12 epochs are not signed on time among 14 liars and a lying witness, if each honest node
+/// has one processor among so many.
+fn late_on_shared_processors(strategy: Strategy, sharers: u64, seed: u64) -> usize {
+    let mut world = World::signing(Plan::of(30, 4).seed(seed));
+    world.form_gang(&Vec::from_iter(16..31), strategy);
+    world.run_epochs(3);
+    world.plan.prices = Some(shared_among(sharers));
     let epochs = world.run_epochs(12);
     assert!(epochs.clone().all(|epoch| world.readings(epoch).len() <= 1));
     epochs.filter(|&epoch| world.latency_ms(epoch).is_none_or(|ms| ms >= 5000)).count()
@@ -160,9 +164,23 @@ fn b4_a_ceremony_gives_way_whatever_its_cause_and_however_often_it_is_proposed()
 
 /// Only bulk messages give way, and only to an epoch of their own reach.
 #[test]
-fn limit_pleading_liars_make_epochs_late_on_a_fiftieth_of_a_processor() {
+#[should_panic(expected = "epochs are late")]
+fn known_issue_pleading_liars_make_no_epoch_late_on_a_fiftieth_of_a_processor() {
     assert_eq!(late_on_shared_processors(Strategy::Silent, 50, 0), 0, "silent liars do too");
-    assert!(late_on_shared_processors(Strategy::Plead, 50, 0) > 0);
+    assert_eq!(late_on_shared_processors(Strategy::Plead, 50, 0), 0, "epochs are late");
+}
+
+/// As when 32 reaches are founded at once on six cores.
+#[test]
+#[should_panic(expected = "the reach does not sign")]
+fn known_issue_a_reach_that_is_founded_among_pleading_liars_on_few_processors_signs_in_90_s() {
+    let [alone, crowded] = [1, 160].map(|sharers| {
+        let mut world = World::new(Plan { prices: Some(shared_among(sharers)), ..Plan::of(30, 4) });
+        world.form_gang(&Vec::from_iter(16..30), Strategy::Plead);
+        world.run_until(90_000, |it| it.level_mm(it.epoch()).is_some())
+    });
+    assert!(alone);
+    assert!(crowded, "the reach does not sign");
 }
 
 /// The receipts are lost, so the ceremony lasts through both epochs.

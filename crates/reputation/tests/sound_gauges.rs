@@ -158,3 +158,20 @@ fn outages_over_a_crest_and_a_trough_count_against_nobody() {
         }
     }
 }
+
+/// The river rises by t² mm in t minutes. The gauge is five minutes downstream, and drifts by 10 mm a minute.
+#[test]
+#[should_panic(expected = "the drift is not flagged")]
+fn known_issue_a_drift_that_makes_up_for_a_lag_is_flagged_within_an_hour() {
+    let river = |at: i32| 3000 + at.max(0).pow(2) / MINUTE.pow(2);
+    let gauge = |at| Some(river(at - 5 * MINUTE) + 10 * at / MINUTE);
+    assert!(off_after_mm(10, gauge, river) > Some(Score::MAX_OFF_MM), "the drift is not flagged");
+}
+
+/// A crest of 25 m has faded by 1% at this gauge, and the liars side with the others.
+#[test]
+#[should_panic(expected = "a sound gauge is flagged")]
+fn known_issue_a_gauge_at_which_a_crest_has_faded_is_not_flagged() {
+    let off_mm = off_mm(|_| Some(24_750), |_| 25_000);
+    assert!(off_mm <= Some(Score::MAX_OFF_MM), "a sound gauge is flagged");
+}

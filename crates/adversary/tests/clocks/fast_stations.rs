@@ -59,17 +59,19 @@ fn t3_a_clock_that_a_lying_witness_bears_out_reports_no_sooner() {
     step_ahead(4, |world| world.bear_out(&world.founding_witnesses()[1..2], STATION));
 }
 
-/// The report is early, but by no more than the clock is ahead.
-fn assert_early_by_at_most(world: &World, after_ms: &[i64], ahead_ms: i64) {
-    let earliest_ms = after_ms.iter().min().unwrap();
-    assert!((-ahead_ms..-(world.delta_ms() as i64)).contains(earliest_ms), "{after_ms:?}");
+/// Whether a report is early. None may be so by more than the clock is ahead.
+fn is_early(world: &World, after_ms: &[i64], ahead_ms: i64) -> bool {
+    let earliest_ms = *after_ms.iter().min().unwrap();
+    assert!(-ahead_ms <= earliest_ms, "{after_ms:?}");
+    earliest_ms < -(world.delta_ms() as i64)
 }
 
 /// A limit (docs/guarantees.md#limits): only the stations' proof, in every epoch, would outlast a second
 /// faulty witness.
 #[test]
-fn t3_a_clock_that_two_witnesses_bear_out_reports_early_but_costs_no_reading() {
-    for ahead_ms in [400, 2000, 4500, 7500] {
+#[should_panic(expected = "it reports early")]
+fn known_issue_a_clock_that_two_witnesses_bear_out_reports_no_sooner() {
+    let early = [400, 2000, 4500, 7500].map(|ahead_ms| {
         let mut world = World::signing(Plan::of(5, 4));
         let first = world.run_epochs(1).end;
         world.run_for_ms(4000);
@@ -77,9 +79,10 @@ fn t3_a_clock_that_two_witnesses_bear_out_reports_early_but_costs_no_reading() {
         world.set_clock(STATION, ahead_ms);
         world.bear_out(&world.founding_witnesses()[1..3], STATION);
         let end = world.run_epochs(5).end;
-        assert_early_by_at_most(&world, &reports.take(), ahead_ms);
         assert!((first..end).all(|epoch| world.readings(epoch).len() == 1));
-    }
+        is_early(&world, &reports.take(), ahead_ms)
+    });
+    assert_eq!(early, [false; 4], "it reports early");
 }
 
 /// Of four stations one may lie. Its word and its report, with the station's own word, are too few.
@@ -92,10 +95,11 @@ fn t3_lying_stations_cannot_show_a_fast_clock_that_its_epoch_has_begun() {
 /// A limit (docs/guarantees.md#limits): of an odd number, the liars and the station itself are as many as
 /// the honest.
 #[test]
-fn t3_lying_stations_of_an_odd_number_free_a_fast_clock_but_cost_no_reading() {
+#[should_panic(expected = "it reports early")]
+fn known_issue_lying_stations_of_an_odd_number_free_no_fast_clock() {
     let (mut world, after_ms) = show_a_liars_word(3);
-    assert_early_by_at_most(&world, &after_ms, 2000);
     assert!((world.epoch()..world.run_epochs(2).end).all(|it| world.readings(it).len() == 1));
+    assert!(!is_early(&world, &after_ms, 2000), "it reports early");
 }
 
 fn show_a_liars_word(stations: usize) -> (World, Vec<i64>) {

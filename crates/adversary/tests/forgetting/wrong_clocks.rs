@@ -308,17 +308,21 @@ fn lock_a_record_a_year_ahead(settled: u64) -> World {
 /// A limit (docs/guarantees.md#limits): no round can cite that lock until its time has come, so the log
 /// waits for `basin recover`.
 #[test]
-fn c4_a_record_that_was_locked_ahead_stops_the_pages_but_no_reading() {
+#[should_panic(expected = "pages wait for a recovery")]
+fn known_issue_a_record_that_was_locked_ahead_stops_no_page() {
     // The plan, its result and the erasure.
-    for settled in 0..3 {
+    let is_paged = [0, 1, 2].map(|settled| {
         let mut world = lock_a_record_a_year_ahead(settled);
         world.run_epochs(3);
         let epochs = world.run_epochs(Page::EPOCHS + 12);
         assert_eq!(world.latencies(epochs.clone()).missed, 0);
-        assert!(world.history.fork.is_none() && world.node(0).disk.page(epochs.start).is_none());
+        assert!(world.history.fork.is_none());
+        let is_paged = world.node(0).disk.page(epochs.start).is_some();
         world.run_recovery(&[]);
         assert_a_page_comes(world);
-    }
+        is_paged
+    });
+    assert_eq!(is_paged, [true; 3], "pages wait for a recovery");
 }
 
 fn assert_a_page_comes(mut world: World) {

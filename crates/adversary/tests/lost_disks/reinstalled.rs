@@ -80,6 +80,19 @@ fn c5_a_witness_that_is_reinstalled_on_a_clock_from_before_its_roster_does_not_p
     assert!(signs(&mut world));
 }
 
+#[test]
+fn c5_a_founder_that_starts_late_votes_on_everything_beside_a_dead_witness() {
+    let mut world = World::new(Plan::of(5, 4));
+    world.crash(5);
+    assert!(world.run_until_signing());
+    world.run_epochs(6);
+    world.crash(8);
+    let open = world.run_epochs(2).end - 1;
+    world.start(5);
+    assert!(signs(&mut world), "the reach has stopped");
+    assert!(world.node(0).outcome(open).is_some(), "the epoch is unknown");
+}
+
 /// Nobody holds a vote of its earlier run. A founder that starts late must vote beside a silent witness.
 #[test]
 #[should_panic(expected = "it votes as a founder")]

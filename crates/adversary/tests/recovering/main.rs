@@ -6,6 +6,7 @@ mod crashes;
 mod forks;
 mod lost_page;
 mod lying_survivor;
+mod operators_word;
 mod reinstalls;
 mod revealed;
 

@@ -92,3 +92,35 @@ impl Node {
         effects
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use basin_reading::Outcome;
+
+    use super::*;
+    use crate::fixture::Reach;
+    use crate::history;
+    use crate::machine::Action;
+    use crate::node::tests::{hear, start, start_on};
+    use crate::wire::Message;
+
+    #[test]
+    fn c5_a_reading_that_ends_a_missed_is_kept_in_mind_to_be_repeated() {
+        let mut reach = Reach::founded(4);
+        let (charter, epoch) = (reach.known.rosters.charter().shared(), reach.first_epoch());
+        reach.archive.outcomes.insert(epoch, Outcome::Missed);
+        let reading = Reading::new(charter.reach, charter.schedule, epoch, 100);
+        let signature = reach.sign(reading.message().as_bytes());
+        let news =
+            history::Message::News(Learned::Signed { epoch, level_mm: 100, signature }.into());
+        let actions = hear(&mut start(&reach), &reach, Message::History(news));
+        let saved = actions.into_iter().filter_map(|it| match it {
+            Action::Put(label, value) => Some((label, value)),
+            _ => None,
+        });
+        reach.archive.outcomes.insert(epoch, Outcome::Signed { level_mm: 100, signature });
+        let repeated =
+            start_on(&reach, saved.collect()).known.history.mending.repeat(0, &reach.archive);
+        assert_eq!(repeated.map(|it| it.signed), Some(vec![(epoch, 100, signature)]));
+    }
+}

@@ -218,9 +218,11 @@ fn a_lying_witness_cannot_fill_a_stations_radio() {
 
 /// The queue is the carrier's, and is full before the station has seen a packet.
 #[test]
-fn limit_raw_packets_can_fill_a_stations_radio_while_they_last() {
-    assert!(!is_the_leader_heard_in_time(|net| {
+#[should_panic(expected = "the radio is full")]
+fn known_issue_raw_packets_cannot_fill_a_stations_radio() {
+    let is_heard = is_the_leader_heard_in_time(|net| {
         let station = net.source_of(STATION, address(LEADER + 1));
         (0..200).for_each(|_| net.launch(LEADER + 1, station, vec![0; 1000]));
-    }));
+    });
+    assert!(is_heard, "the radio is full");
 }
