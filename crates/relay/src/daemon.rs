@@ -75,7 +75,7 @@ impl Relay {
             reaches: Vec::new(),
             wrap: Arc::new(|router| router),
             residents: None,
-            stages: Stages::default(),
+            stages: Stages::open(&config.pin_dir),
             alerts: AlertMemory::new(&config.pin_dir),
         };
         relay.take_in(config).map(|()| relay)
@@ -140,6 +140,7 @@ impl Relay {
         let (mut following, mut alerting, mut serving) =
             (JoinSet::new(), JoinSet::new(), JoinSet::new());
         self.follow_from(0, &mut following);
+        following.spawn(self.stages.memory.keep_saving());
         let (server, (successors, next)) = (self.server(&mut alerting)?, mpsc::unbounded_channel());
         serving.spawn(server.serve_with_successors(self.listener.try_clone()?, next));
         loop {
@@ -195,10 +196,8 @@ impl Relay {
         let limits = self.budget.limits(reaches.len(), sources)?;
         let mut server =
             Server::new(self.archives(), limits).for_relay().on_cores(self.budget.cores);
-        let settings = self
-            .residents
-            .clone()
-            .map(|it| self.stages.convert(it, &reaches, &config.peers, alerting));
+        let settings =
+            self.stages.convert(self.residents.clone(), &reaches, &config.peers, alerting);
         let mut places = settings.iter().flat_map(|it| &it.reaches);
         let unwarned = places.find(|it| !it.stages.is_empty() && !wanted.contains_key(&it.reach));
         let fault = unwarned.map(|it| {

@@ -15,6 +15,7 @@
 pub mod audit;
 pub mod bridge;
 mod budget;
+mod certificates;
 pub mod client;
 mod config;
 mod daemon;
@@ -47,6 +48,7 @@ pub use daemon::{Relay, run};
 pub use report_retention::ReportRetention;
 pub use reported_events::ReportedEvents;
 pub use seek::seek_for_station;
+pub use stages::{Crossings, converted_mm};
 pub use verifier::Verifier;
 
 #[derive(Debug, thiserror::Error)]

@@ -1,101 +1,177 @@
 //! Keeps each reach's flood stages on the datum of its readings, so that no calibration silences alerts.
 //!
-//! The stages are converted through the tables that the authority has signed, so all relays get the same.
+//! The stages are converted by the tables and the readings, which are signed, so all relays get the same.
+
+mod conversion;
+mod memory;
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use basin_archive::Archive;
 use basin_protocol::roster::Rosters;
-use basin_reading::{Annex, Datum, Epoch, ReachId, Scale};
+use basin_reading::{Annex, Datum, Epoch, Outcome};
 use basin_residents::{Config, Place};
 use tokio::sync::Notify;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::timeout;
 
+pub use self::conversion::{Crossings, converted_mm};
+use self::memory::Memory;
 use crate::reach::Reach;
 use crate::seek::has_all_rosters;
 
-#[derive(Default)]
+/// Readings that are further from a change of datum may differ by the river's own doing.
+const CROSSING_EPOCHS: u64 = 12;
+/// New stages wait no longer for the disk to give those readings.
+const CROSSING_PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
 pub struct Stages {
-    /// The last settings of each reach whose datum its rosters knew.
-    usable: BTreeMap<ReachId, Place>,
-    /// Rings when a reach's readings have moved to another datum.
+    pub memory: Memory,
+    /// Rings when some reach's stages must be converted again.
     pub outdated: Arc<Notify>,
 }
 
+/// What a reach's stages were converted for.
+struct Fit {
+    annex: Annex,
+    /// They are written on another datum, and so follow the tables and the crossings too.
+    is_converted: bool,
+    /// Why they cannot be compared with a reading.
+    fault: Option<String>,
+}
+
 impl Stages {
+    pub fn open(pin_dir: &Path) -> Self {
+        Self { memory: Memory::open(pin_dir), outdated: Arc::default() }
+    }
+
     /// The settings to go by now. The tasks that it starts watch for the time to call it again.
     pub fn convert(
-        &mut self,
-        mut config: Config,
+        &self,
+        mut config: Option<Config>,
         reaches: &[Arc<Reach>],
         peers: &[String],
         tasks: &mut JoinSet<()>,
-    ) -> Config {
-        let reaches = BTreeMap::from_iter(reaches.iter().map(|it| (it.archive.reach(), it)));
-        for place in &mut config.reaches {
-            let Some(reach) = reaches.get(&place.reach) else { continue };
-            let (epoch, rosters) = (latest_epoch(&reach.archive), reach.known_rosters());
-            let roster = rosters.at(epoch);
-            let is_converted = !Datum::are_same(place.datum.as_ref(), roster.annex.datum.as_ref());
-            let warning = self.convert_place(place, &rosters, epoch);
-            reach.archive.set_process_warnings("stages", Vec::from_iter(warning));
-            let fitted = (roster.annex.datum.clone(), is_converted.then_some(roster.annex.scale));
+    ) -> Option<Config> {
+        let places = config.iter_mut().flat_map(|it| &mut it.reaches);
+        let mut places = BTreeMap::from_iter(places.map(|it| (it.reach, it)));
+        for reach in reaches {
+            let archive = &reach.archive;
+            let Some(place) = places.remove(&archive.reach()) else {
+                archive.set_process_warnings("stages", Vec::new());
+                archive.set_fault("stages", None);
+                continue;
+            };
+            let fit = self.convert_place(place, archive, &reach.known_rosters());
+            tasks.spawn(self.clone().ring_after(archive.clone(), fit));
             let (asker, peers) = (Arc::clone(reach), peers.to_vec());
             tasks.spawn(
-                reach.archive.confirm_scales(move || has_all_rosters(asker.clone(), peers.clone())),
+                archive.confirm_scales(move || has_all_rosters(asker.clone(), peers.clone())),
             );
-            tasks.spawn(ring_after(reach.archive.clone(), fitted, self.outdated.clone()));
         }
         config
     }
 
-    /// Stages that were edited ahead of a calibration wait for it. Returns the warning that says so.
-    fn convert_place(
-        &mut self,
-        place: &mut Place,
-        rosters: &Rosters,
-        epoch: Epoch,
-    ) -> Option<String> {
-        if let Some(converted) = converted(place, rosters, epoch) {
-            self.usable.insert(place.reach, std::mem::replace(place, converted));
-            return None;
+    /// Stages that were edited ahead of a calibration wait for it, and the earlier ones stay meanwhile.
+    fn convert_place(&self, place: &mut Place, archive: &Archive, rosters: &Rosters) -> Fit {
+        let (epoch, remembered) = (latest_epoch(archive), self.memory.of(place.reach));
+        let convert = |place| converted(place, rosters, &remembered.crossings, epoch);
+        let is_on = |annex: &Annex| Datum::are_same(place.datum.as_ref(), annex.datum.as_ref());
+        let roster = rosters.at(epoch);
+        let (is_converted, is_due) = (!is_on(&roster.annex), is_on(&rosters.newest().annex));
+        let (written, mut warning) = (place.clone(), None);
+        if let Some(converted) = convert(&written) {
+            let usable = Some(written.clone()).filter(|it| !it.stages.is_empty());
+            self.memory.edit(place.reach, |it| it.usable = usable);
+            *place = converted;
+        } else if let Some(earlier) = remembered.usable.as_ref().and_then(convert) {
+            *place = earlier;
+            warning = Some(format!(
+                "{} has never had the `datum` of its flood stages: the earlier stages stay, and raise its flood alerts",
+                place.reach
+            ));
         }
-        *place = converted(self.usable.get(&place.reach)?, rosters, epoch)?;
-        Some(format!(
-            "{} has never had the `datum` of its flood stages: the earlier stages stay",
-            place.reach
-        ))
+        let fault = place.datum_fault(roster).filter(|_| !is_due);
+        let warning = fault.clone().or(warning.filter(|_| !is_due));
+        archive.set_process_warnings("stages", Vec::from_iter(warning));
+        Fit { annex: roster.annex.clone(), is_converted, fault }
     }
+
+    /// Rings once the newest reading is on another datum, or anything else that the stages rest on has changed.
+    async fn ring_after(self, archive: Archive, Fit { annex, is_converted, fault }: Fit) {
+        let mut changes = archive.changes();
+        let fits =
+            |it: &Annex| it.datum == annex.datum && (!is_converted || it.scale == annex.scale);
+        let newest_datum = || archive.roster_at(Epoch::MAX).and_then(|it| it.annex.datum.clone());
+        let known_datum = newest_datum();
+        loop {
+            archive.set_fault("stages", fault.clone().filter(|_| archive.latest().is_some()));
+            if archive.roster_at(latest_epoch(&archive)).is_some_and(|it| !fits(&it.annex)) {
+                timeout(CROSSING_PATIENCE, self.learns_a_crossing(&archive)).await.ok();
+                break;
+            }
+            if is_converted
+                && (newest_datum() != known_datum || self.learns_a_crossing(&archive).await)
+            {
+                break;
+            }
+            changes.changed().await.ok();
+        }
+        self.outdated.notify_one();
+    }
+
+    async fn learns_a_crossing(&self, archive: &Archive) -> bool {
+        let date_before = |epoch: &Epoch| {
+            Some(archive.first_on_the_datum_of(epoch - 1)).filter(|it| (1..*epoch).contains(it))
+        };
+        let known = self.memory.of(archive.reach()).crossings;
+        let dates = std::iter::successors(date_before(&Epoch::MAX), date_before);
+        let dates = Vec::from_iter(dates.filter(|it| !known.contains_key(it)));
+        if dates.is_empty() {
+            return false;
+        }
+        let reader = archive.clone();
+        let found = dates.into_iter().filter_map(move |it| Some((it, crossing(&reader, it)?)));
+        let found = spawn_blocking(|| Crossings::from_iter(found)).await.unwrap_or_default();
+        self.memory.edit(archive.reach(), |it| it.crossings.extend(found))
+    }
+}
+
+/// `None` while an outcome that matters is lacking. Where gauges differ, so do the readings before the date, by
+/// whose reports came first. So it takes their median.
+fn crossing(archive: &Archive, date: Epoch) -> Option<[i32; 2]> {
+    let first = date.saturating_sub(CROSSING_EPOCHS).max(archive.earliest_epoch()?);
+    let before: Vec<_> = (first..date).map(|it| archive.outcome(it)).collect::<Option<_>>()?;
+    let mut before_mm = Vec::from_iter(before.into_iter().filter_map(Outcome::level_mm));
+    before_mm.sort_unstable();
+    let median_mm = *before_mm.get(before_mm.len().saturating_sub(1) / 2)?;
+    let mut after =
+        (date..date.saturating_add(CROSSING_EPOCHS)).map_while(|it| archive.outcome(it));
+    Some([median_mm, after.find_map(Outcome::level_mm)?])
 }
 
 fn latest_epoch(archive: &Archive) -> Epoch {
     archive.latest().map_or(Epoch::MAX, |it| it.epoch)
 }
 
-/// Rings once the newest reading is on another datum. Stages that were converted also follow the tables.
-async fn ring_after(
-    archive: Archive,
-    (datum, scale): (Option<Datum>, Option<Scale>),
-    outdated: Arc<Notify>,
-) {
-    let mut changes = archive.changes();
-    let fits = |it: &Annex| it.datum == datum && scale.is_none_or(|scale| it.scale == scale);
-    while archive.roster_at(latest_epoch(&archive)).is_none_or(|it| fits(&it.annex)) {
-        changes.changed().await.ok();
-    }
-    outdated.notify_one();
-}
-
 /// The place with its levels on this epoch's datum. `None` if no tables lead there from its own.
-fn converted(place: &Place, rosters: &Rosters, epoch: Epoch) -> Option<Place> {
+fn converted(
+    place: &Place,
+    rosters: &Rosters,
+    crossings: &Crossings,
+    epoch: Epoch,
+) -> Option<Place> {
     let (mut place, datum) = (place.clone(), &rosters.at(epoch).annex.datum);
     if Datum::are_same(place.datum.as_ref(), datum.as_ref()) {
         return Some(place);
     }
-    let mut all = rosters.since(0).iter();
-    let own = all.rfind(|it| Datum::are_same(place.datum.as_ref(), it.annex.datum.as_ref()))?;
-    let convert = |mm| rosters.converted_mm(mm, own.from_epoch, epoch);
+    let mut so_far = rosters.since(0).iter().filter(|it| it.from_epoch <= epoch);
+    let own = so_far.rfind(|it| Datum::are_same(place.datum.as_ref(), it.annex.datum.as_ref()))?;
+    let convert = |mm| converted_mm(rosters, crossings, mm, [own.from_epoch, epoch]);
     // A flat table could make two stages one.
     let mut lowest_mm = i32::MIN;
     for stage in &mut place.stages {

@@ -48,7 +48,7 @@ pub async fn run(args: Args) -> Result<()> {
     if let Some(address) = &args.serve {
         return page::serve(address, &args.dir, args.reach).await;
     }
-    let (views, ..) = tokio::join!(
+    let (views, unwarned, ()) = tokio::join!(
         survey(&mut found.reaches),
         warn_of_missing_alerts(&args.dir),
         warn_of_missing_reaches(&args.dir)
@@ -60,7 +60,8 @@ pub async fn run(args: Args) -> Result<()> {
     };
     found.check()?;
     ensure!(views.iter().any(ReachView::is_answered), "no witness answers: is the basin up?");
-    let failing = Vec::from_iter(views.iter().filter(|it| !it.is_safe()).map(|it| &it.reach));
+    let failing = views.iter().filter(|it| !it.is_safe()).map(|it| it.reach.to_string());
+    let failing = Vec::from_iter(failing.chain(unwarned));
     ensure!(!args.check || failing.is_empty(), "the check fails for {}", words::list(&failing));
     said
 }

@@ -60,19 +60,23 @@ pub async fn warn_of_missing_reaches(desk: &Path) {
     }
 }
 
-/// At a desk, warns of each relay that says that it raises no flood alerts. No witness knows of that.
-pub async fn warn_of_missing_alerts(desk: &Path) {
-    let Ok(Enrolment { relays, .. }) = read_toml(&Enrolment::path_in(desk)) else { return };
+/// At a desk, warns of each relay that has trouble with its flood alerts. No witness knows of that. Returns
+/// those that are unhealthy for it.
+pub async fn warn_of_missing_alerts(desk: &Path) -> Vec<String> {
+    let Ok(Enrolment { relays, .. }) = read_toml(&Enrolment::path_in(desk)) else {
+        return Vec::new();
+    };
     let client = Client::new(REQUEST_TIMEOUT);
+    let is_of_alerts = |words: &&str| words.contains("flood alert");
     let warn = async |relay: &String| {
         let health: Value = client.get(relay, "/healthz").await.ok()?.json().ok()?;
         let said = health["warnings"].as_array().into_iter().flatten().chain([&health["error"]]);
-        for words in said.filter_map(Value::as_str).filter(|it| it.contains("flood alert")) {
+        for words in said.filter_map(Value::as_str).filter(is_of_alerts) {
             note(format_args!("warning: the relay at {relay} says \"{}\"", show::hearsay(words)));
         }
-        Some(())
+        health["error"].as_str().filter(is_of_alerts).map(|_| format!("the relay at {relay}"))
     };
-    join_all(relays.iter().map(warn)).await;
+    join_all(relays.iter().map(warn)).await.into_iter().flatten().collect()
 }
 
 /// The reaches of each server that answers.

@@ -126,4 +126,8 @@ fn a_desk_names_a_relay_that_can_raise_no_alert() {
         let said = String::from_utf8(rig.basin("fleet desk").output().unwrap().stderr).unwrap();
         (said.contains("the relay at") && said.contains("flood alert")).then_some(())
     });
+    eventually("a check that fails for it", || {
+        let said = rig.basin("fleet desk --check").output().unwrap().stderr;
+        String::from_utf8(said).unwrap().split_once("the check fails")?.1.find("the relay at")
+    });
 }

@@ -142,55 +142,6 @@ impl Rosters {
         last?.as_ref()
     }
 
-    /// The level that the reach would sign in epoch `to`, were the river as it was at this level in `from`.
-    /// Tables that have been undone since count for nothing.
-    pub fn converted_mm(&self, level_mm: i32, from: Epoch, to: Epoch) -> Option<i32> {
-        let changes = self.since(0).windows(2).filter(|it| {
-            let (before, after) = (&it[0].annex, &it[1].annex);
-            let is_between = (from < it[1].from_epoch) != (to < it[1].from_epoch);
-            let is_same_datum = Datum::are_same(before.datum.as_ref(), after.datum.as_ref());
-            is_between && (before.scale != after.scale || !is_same_datum)
-        });
-        let mut sides = Vec::from_iter(changes.map(|it| [it[0].from_epoch, it[1].from_epoch]));
-        if to < from {
-            sides.as_flattened_mut().reverse();
-        }
-        let tables_in = |epoch| (&self.at(epoch).annex.datum, &self.at(epoch).annex.tables);
-        let mut so_far = Vec::new();
-        sides.into_iter().try_fold(level_mm, |mm, [from, to]| {
-            so_far.push((tables_in(from), mm));
-            let earlier = so_far.iter().find(|(tables, _)| *tables == tables_in(to));
-            earlier.map(|(_, mm)| *mm).or_else(|| self.converted_once_mm(mm, from, to))
-        })
-    }
-
-    /// The gauges agree under the later tables, and the earlier level is the lower median of their reports.
-    /// The gauge that reported most gets to that level at the lowest water, so forwards it takes the upper median.
-    ///
-    /// A station that has lost its table could be anywhere in that order. It counts as the lowest, because a
-    /// flood stage that came out too high would hide a flood. For that reason, too, tables on the same datum raise
-    /// a level only if they raise it at every gauge, as a corrected zero does and remounted gauges do not.
-    fn converted_once_mm(&self, level_mm: i32, from: Epoch, to: Epoch) -> Option<i32> {
-        let earlier = self.at(from.min(to));
-        let seated = earlier.stations.iter().filter(|it| !it.is_vacant());
-        let reporting = seated.filter(|it| !earlier.annex.awaits_table(&it.key));
-        let mut levels_mm = Vec::from_iter(reporting.map(|it| {
-            let table = self.table(&it.key, from);
-            let stage_mm = table.map_or(Some(level_mm), |it| it.stage_mm(level_mm))?;
-            let converted_mm = self.calibrated_mm(&it.key, to, stage_mm)?;
-            // There and back through one table could be a millimetre off.
-            Some(if table == self.table(&it.key, to) { level_mm } else { converted_mm })
-        }));
-        levels_mm.sort_unstable();
-        let median = levels_mm.len().saturating_sub(usize::from(to < from)) / 2;
-        let median_mm = *levels_mm.iter().skip(median).flatten().next()?;
-        let [before, after] = [from, to].map(|it| self.at(it).annex.datum.as_ref());
-        let may_rise = to < from
-            || !Datum::are_same(before, after)
-            || levels_mm.iter().flatten().all(|it| *it > level_mm);
-        Some(if may_rise { median_mm } else { median_mm.min(level_mm) })
-    }
-
     /// Up to data format 8, a step that gave a new datum with new tables left the other stations theirs.
     fn is_left_on_an_old_datum(&self, station: &NodeKey, epoch: Epoch) -> bool {
         let so_far = self.since(0).windows(2).rev().skip_while(|it| it[1].from_epoch > epoch);

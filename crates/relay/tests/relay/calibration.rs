@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use basin_archive::wire::{ReportsJson, VoucherWithRosterJson};
 use basin_protocol::roster::{Calibration, Table};
 use basin_reading::{Epoch, Report, SignedReport};
+use basin_relay::{Crossings, converted_mm};
 
 use crate::rig::*;
 
@@ -31,6 +32,11 @@ fn calibrate_some(rig: &mut Rig, from_epoch: Epoch, gauges: RangeInclusive<u8>, 
     });
     let (datum, tables) = ("NAVD88".to_owned().try_into().ok(), tables.collect());
     rig.amend(from_epoch, Calibration { datum, tables, ..Calibration::default() }.into());
+}
+
+/// The stage of 3 m in this epoch, if these levels were signed around the calibration of epoch 10.
+fn stage_in(rig: &Rig, epoch: Epoch, crossing: Option<[i32; 2]>) -> Option<i32> {
+    converted_mm(&rig.rosters, &Crossings::from_iter(crossing.map(|it| (10, it))), 3000, [0, epoch])
 }
 
 async fn feed(relay: &RunningRelay) -> String {
@@ -68,9 +74,9 @@ async fn a_converted_stage_follows_the_median_gauge_and_is_never_too_high() {
         let mut rig = with_stages();
         calibrate_some(&mut rig, 10, gauges, ZERO_MM);
         let stage_mm = Some(ZERO_MM + 3000 - too_low_mm);
-        assert_eq!(rig.rosters.converted_mm(3000, 0, 10), stage_mm);
+        assert_eq!(stage_in(&rig, 10, None), stage_mm);
         calibrate_some(&mut rig, 20, 10..=20, 0);
-        assert_eq!(rig.rosters.converted_mm(3000, 0, 20), stage_mm, "a few were remounted");
+        assert_eq!(stage_in(&rig, 20, None), stage_mm, "a few were remounted");
     }
 }
 
@@ -87,20 +93,96 @@ async fn only_new_tables_for_every_gauge_raise_a_converted_stage_until_they_are_
         for ((gauges, by_mm), epoch) in lists.iter().cloned().zip(20..) {
             calibrate_some(&mut rig, epoch, gauges, ZERO_MM + by_mm);
         }
-        let stage_mm = rig.rosters.converted_mm(3000, 0, 30);
+        let stage_mm = stage_in(&rig, 30, None);
         assert_eq!(stage_mm, Some(ZERO_MM + 3000 + risen_mm), "{lists:?}");
     }
 }
 
 #[tokio::test]
-#[should_panic(expected = "the stage has not followed")]
-async fn known_issue_converted_stages_follow_a_zero_that_is_corrected_in_several_lists() {
+async fn converted_stages_follow_a_zero_that_is_corrected_in_several_lists() {
+    for (per_list, by_mm) in [(15_u8, -500), (15, 500), (3, -500), (1, 500)] {
+        let mut rig = with_stages();
+        calibrate(&mut rig, 10);
+        for (first, epoch) in (1..=30).step_by(per_list.into()).zip(20..) {
+            calibrate_some(&mut rig, epoch, first..=first + per_list - 1, ZERO_MM + by_mm);
+        }
+        assert_eq!(stage_in(&rig, 99, None), Some(ZERO_MM + 3000 + by_mm), "{per_list} a list");
+    }
+}
+
+#[tokio::test]
+async fn the_readings_around_a_calibration_lower_a_stage_but_lift_none_above_the_median() {
+    // Without a table, the six gauges that show least may have counted or not.
+    for (gauges, off_mm, moved_mm) in [
+        (1..=30, -200, -200),
+        (1..=30, 200, 0),
+        (1..=30, -9000, -600),
+        (1..=24, 0, 0),
+        (1..=24, -120, -120),
+    ] {
+        let mut rig = with_stages();
+        calibrate_some(&mut rig, 10, gauges, ZERO_MM);
+        let stage_mm = stage_in(&rig, 10, Some([1000, ZERO_MM + 1000 + off_mm]));
+        assert_eq!(stage_mm, Some(ZERO_MM + 3000 + moved_mm));
+    }
+}
+
+/// To the tables, the twenty may as well have been remounted.
+#[tokio::test]
+#[should_panic(expected = "the stage is too low")]
+async fn known_issue_converted_stages_follow_a_zero_that_is_raised_at_most_gauges() {
     let mut rig = with_stages();
     calibrate(&mut rig, 10);
-    calibrate_some(&mut rig, 20, 1..=15, ZERO_MM - 500);
-    calibrate_some(&mut rig, 21, 16..=30, ZERO_MM - 500);
-    let stage_mm = rig.rosters.converted_mm(3000, 0, 30);
-    assert_eq!(stage_mm, Some(ZERO_MM + 2500), "the stage has not followed");
+    calibrate_some(&mut rig, 20, 1..=20, ZERO_MM + 500);
+    assert_eq!(stage_in(&rig, 20, None), Some(ZERO_MM + 3500), "the stage is too low");
+}
+
+/// The ten gauges that show least are dead, and the reach is not signing when it is calibrated.
+#[tokio::test]
+#[should_panic(expected = "the stage is too high")]
+async fn known_issue_dead_gauges_move_no_stage_though_no_reading_is_near_the_calibration() {
+    let mut rig = with_stages();
+    calibrate(&mut rig, 10);
+    assert_eq!(stage_in(&rig, 10, None), Some(ZERO_MM + 2800), "the stage is too high");
+}
+
+/// The ten gauges that show least are dead, so the eleventh gives the median.
+#[tokio::test]
+async fn dead_gauges_put_no_converted_stage_too_high() {
+    let mut rig = with_stages();
+    let (relay, first) = (rig.relay(), rig.first_epoch);
+    calibrate(&mut rig, first + 1);
+    rig.witnesses[0].learn(&rig.rosters);
+    let levels = (first..).zip([1000, ZERO_MM + 800, ZERO_MM + 2800]);
+    let readings = levels.map(|(epoch, mm)| rig.group.reading_of(epoch, mm));
+    rig.witnesses[0].record(&Vec::from_iter(readings));
+    eventually("a warning", async || feed(&relay).await.contains("watch")).await;
+}
+
+#[tokio::test]
+async fn a_relay_that_starts_with_a_mistyped_datum_keeps_its_earlier_stages_or_steps_back() {
+    for has_run_before in [true, false] {
+        let mut rig = with_stages();
+        if has_run_before {
+            let (_relay, saved) = (rig.relay(), rig.config.pin_dir.join("stages.json"));
+            eventually("the stages are saved", async || saved.exists()).await;
+        }
+        let mistyped = rig.config.pid_file.with_file_name("residents.toml");
+        let text = std::fs::read_to_string(rig.config.residents.replace(mistyped.clone()).unwrap());
+        let text = text.unwrap().replace("\nhysteresis_mm", "\ndatum = 'NAVD89'\nhysteresis_mm");
+        std::fs::write(mistyped, text).unwrap();
+        let relay = rig.relay();
+        rig.witnesses[0].record(&[rig.group.reading_of(rig.first_epoch, 6000)]);
+        eventually("a warning, or a refusal that says why", async || {
+            let health = client().get(&relay.http, "/healthz").await.unwrap();
+            let says_why = String::from_utf8_lossy(&health.body).contains("no flood alert");
+            match has_run_before {
+                true => feed(&relay).await.contains("Major") && !says_why,
+                false => health.status == 503 && says_why,
+            }
+        })
+        .await;
+    }
 }
 
 #[tokio::test]
