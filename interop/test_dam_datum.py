@@ -8,7 +8,7 @@ import pytest
 from support.dam import GOOD, OTHER_DATUM, run_dam
 from support.source import KEY_PEM, PERIOD_MS, SECRET, WITNESSES, ScriptedSource, epoch_now, reading
 from support.system import wait_for
-from support.witnesses import sign, voucher
+from support.witnesses import Witness, sign, voucher
 
 
 @pytest.mark.parametrize("fault", ["unwritable", "damaged", "cut short", "another key"])
@@ -38,3 +38,35 @@ def test_a_restart_does_not_make_a_new_datum_good(tmp_path: Path, fault: str) ->
         )
     expect(OTHER_DATUM, 2, "NAVD88")
     expect(OTHER_DATUM, 2, "NAVD88")
+
+
+@pytest.mark.parametrize(
+    ("shown", "now", "quality"),
+    [
+        ("NGVD29", "NGVD29", GOOD),
+        ("NGVD29", "NAVD88", OTHER_DATUM),
+        ("NAVD88", "NAVD88", OTHER_DATUM),
+    ],
+)
+def test_an_upgraded_dam_asks_for_the_datum_of_its_saved_voucher(
+    tmp_path: Path, shown: str, now: str, quality: int
+) -> None:
+    saved = voucher(SECRET, PERIOD_MS, 1, WITNESSES, "datum NGVD29\n")
+    del saved["roster_text"]
+    (tmp_path / "r01.voucher.json").write_text(json.dumps(saved))
+    with ScriptedSource() as source:
+        source.voucher = voucher(SECRET, PERIOD_MS, 2, WITNESSES, f"scale 2\ndatum {now}\n")
+        source.roster_texts["1"] = f"datum {shown}\n"
+        with run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address]) as dam:
+            source.send(reading(epoch_now() + 1, 3000))
+            dam.wait_until(quality=quality)
+
+
+def test_no_reading_waits_for_a_voucher_that_would_name_no_datum(tmp_path: Path) -> None:
+    """Servers of data format 8 give no roster's text, and name a roster before its date."""
+    with (
+        ScriptedSource([Witness(generation=1) for _ in range(4)]) as source,
+        run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address]) as dam,
+    ):
+        source.send(reading(epoch_now() + 1, 3000))
+        dam.wait_until(level_mm=3000)

@@ -38,6 +38,7 @@ class ScriptedSource(ThreadingHTTPServer):
         self.outcomes: list[dict] = []
         self.latest: dict | None = None
         self.voucher = voucher(SECRET, PERIOD_MS, generation, witnesses)
+        self.roster_texts: dict[str, str] = {}
         self.voucher_delay_s = 0.0
         self.witnesses = witnesses
         self.closing = threading.Event()
@@ -66,6 +67,8 @@ class _Stream(BaseHTTPRequestHandler):
         if self.path.endswith("/voucher"):
             time.sleep(self.server.voucher_delay_s)
             return self.answer(self.server.voucher)
+        if text := self.server.roster_texts.get(self.path.partition("/proofs/roster/")[2]):
+            return self.answer({"roster_text": text})
         if nonce := self.path.partition("/present?nonce=")[2]:
             return self.answer(self.server.answers(nonce))
         if not self.path.endswith("/stream"):

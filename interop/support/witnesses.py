@@ -22,6 +22,7 @@ def lines_of(fields: Json) -> list[str]:
 class Witness:
     ahead_ms: int = 0
     secret: Ed25519PrivateKey = field(default_factory=Ed25519PrivateKey.generate)
+    generation: int = 0
 
     @property
     def key(self) -> str:
@@ -29,7 +30,7 @@ class Witness:
 
     def answer(self, nonce: str) -> Json:
         clock_ms = int(time.time() * 1000) + self.ahead_ms
-        present: Json = {"clock_ms": clock_ms, "unvoted_from": 0, "generation": 0}
+        present: Json = {"clock_ms": clock_ms, "unvoted_from": 0, "generation": self.generation}
         text = ["basin present v1", "reach r01", f"nonce {nonce}", *lines_of(present)]
         return present | {"witness": self.key, "path": [], "signature": sign(self.secret, text)}
 

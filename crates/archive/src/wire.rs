@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use self::reports::{
     BadReport, MAX_REPORT_EPOCHS_PER_ANSWER, ReportEventJson, ReportJson, ReportsJson, WITH_REPORTS,
 };
-pub use self::voucher::{VoucherJson, VoucherWithRosterJson};
+pub use self::voucher::{RosterTextJson, VoucherJson, VoucherWithRosterJson};
 
 /// The most outcomes in one answer.
 pub const MAX_EPOCHS_PER_ANSWER: u64 = 1000;

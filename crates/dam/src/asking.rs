@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use basin_archive::wire::PresentJson;
-use basin_reading::{Nonce, SignedPresent};
+use basin_archive::wire::{PresentJson, RosterTextJson};
+use basin_reading::{Nonce, SignedPresent, VouchedAnnex};
 use basin_relay::client::Client;
 use rand_core::{OsRng, RngCore};
 use tokio::sync::watch;
@@ -21,13 +21,15 @@ const ASK_EVERY: Duration = Duration::from_secs(60);
 const PAUSE: Duration = Duration::from_millis(500);
 /// A server waits some seconds for a quorum. A late answer only gives a looser bound.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+/// The voucher waits no longer for the text of an earlier roster.
+const ROSTER_TIMEOUT: Duration = Duration::from_millis(1500);
 /// No reach has more witnesses. It bounds the signatures that a source can make a dam check.
 const MAX_ANSWERS: usize = 16;
 
 impl Source {
     /// Asks at once, each minute, after each failure, and whenever the dam signals a doubt.
     pub async fn keep_asking(self, mut doubts: watch::Receiver<()>) {
-        let (client, mut logged) = (Client::new(ANSWER_TIMEOUT), None::<Instant>);
+        let (client, mut logged) = (Client::without_a_clock(ANSWER_TIMEOUT), None::<Instant>);
         loop {
             doubts.mark_unchanged();
             let asked = self.ask(&client).await;
@@ -54,8 +56,23 @@ impl Source {
     }
 
     pub async fn fetch_voucher(&self) -> Result<Box<Vouched>> {
-        let json = self.client.get_json(&self.address, &self.path("voucher")).await?;
-        self.pin.check(json).map(Box::new)
+        let path = self.path("voucher");
+        let (json, saved_annex) =
+            tokio::join!(self.client.get_json(&self.address, &path), self.fetch_saved_annex());
+        let mut vouched = self.pin.check(json?)?;
+        vouched.saved_annex = saved_annex.cloned();
+        Ok(vouched.into())
+    }
+
+    async fn fetch_saved_annex(&self) -> Option<&VouchedAnnex> {
+        let saved = self.saved_bare.as_ref()?;
+        if saved.annex.get().is_none() {
+            let path = self.path(&format!("proofs/roster/{}", saved.voucher.from_epoch));
+            let answer = timeout(ROSTER_TIMEOUT, self.client.get_json(&self.address, &path));
+            let RosterTextJson { roster_text } = answer.await.ok()?.ok()?;
+            saved.annex.set(saved.voucher.annex_in(&roster_text)?).ok();
+        }
+        saved.annex.get()
     }
 
     async fn fetch_answers(&self, client: &Client) -> Result<(Answers, Generations)> {

@@ -1,5 +1,6 @@
 //! The loop that hands the sources' news to the guards, and shows, saves and logs what they make of it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -15,7 +16,7 @@ use crate::guard::{Guard, Verdict};
 use crate::registers::Panel;
 use crate::source::{News, Offer};
 use crate::status::Quality;
-use crate::voucher::{Pin, Vouched, VoucherFile};
+use crate::voucher::{BareVoucher, Pin, Vouched, VoucherFile};
 
 const HEARTBEAT: Duration = Duration::from_secs(1);
 /// How soon after a jump of the wall clock the dam asks the time.
@@ -30,6 +31,7 @@ pub struct Reach {
     pub pin: Pin,
     /// Tells the reach's sources to ask for the time and the voucher now.
     pub doubts: watch::Sender<()>,
+    pub saved_bare: Option<Arc<BareVoucher>>,
     guard: Guard,
     voucher_file: VoucherFile,
     has_time: bool,
@@ -41,6 +43,9 @@ pub struct Reach {
 
 impl Reach {
     fn take_voucher(&mut self, signed: &Vouched, source: &str, writer: &mut Writer) -> Result<()> {
+        if let Some(saved) = &signed.saved_annex {
+            self.guard.name_the_datum(saved.datum.clone());
+        }
         if self.guard.vouch_on(&signed.voucher, signed.annex.as_ref())? {
             let generation = signed.voucher.generation;
             tracing::info!(reach = %self.pin.reach, generation, source, "learned the witnesses");
@@ -112,11 +117,12 @@ impl Dam {
             let name = format!("{}.voucher.json", pin.reach);
             let voucher_file =
                 VoucherFile([&config.dir, &config.evidence_dir].map(|it| it.join(&name)));
-            voucher_file.restore(&pin, &mut guard)?;
+            let saved_bare = voucher_file.restore(&pin, &mut guard)?.map(Arc::new);
             let doubts = watch::Sender::new(());
             reaches.push(Reach {
                 pin,
                 doubts,
+                saved_bare,
                 guard,
                 voucher_file,
                 has_time: false,

@@ -58,17 +58,35 @@ impl KeptDatum {
     /// Takes the scale of a voucher that replaces the last. Returns whether it is on the datum that is kept.
     pub fn vouch(&mut self, vouched: Option<&VouchedAnnex>) -> bool {
         let datum = vouched.and_then(|it| it.datum.as_ref());
-        if let Some((annex, epoch)) = vouched.zip(self.unnamed_in) {
-            // After a calibration, only a reach that still has no datum is sure to have kept it.
-            self.kept.get_or_insert(datum.filter(|_| annex.scale.from_epoch <= epoch).cloned());
+        let unnamed = vouched.zip(self.unnamed_in);
+        // After a calibration, only a reach that still has no datum is sure to have kept it.
+        if unnamed.is_some_and(|(it, epoch)| datum.is_none() || it.scale.from_epoch <= epoch) {
+            self.kept.get_or_insert(datum.cloned());
         }
-        let is_kept = self.kept.as_ref().is_none_or(|kept| Datum::are_same(kept.as_ref(), datum));
+        let is_same = |kept: &Option<Datum>| Datum::are_same(kept.as_ref(), datum);
+        let is_kept = self.kept.as_ref().map_or(unnamed.is_none(), is_same);
         let since = self.from_epoch.filter(|_| self.kept.is_some());
         self.vouched = vouched.cloned();
         self.from_epoch =
             is_kept.then(|| since.unwrap_or(self.scale().unwrap_or_default().from_epoch));
         self.disputed_ms = None;
         is_kept
+    }
+
+    /// Learns the name of the datum that it has had. Returns what [`Self::vouch`] now would, if that is news.
+    pub fn name(&mut self, datum: Option<Datum>) -> Option<bool> {
+        self.kept.is_none().then(|| {
+            self.kept = Some(datum);
+            self.vouch(self.vouched.clone().as_ref())
+        })
+    }
+
+    /// A source has just given a voucher without its roster. While no source has done better, the next voucher
+    /// would name no datum either, so no reading waits for that.
+    pub fn hear_a_bare_voucher(&mut self, up_ms: u64) {
+        if self.vouched.is_none() {
+            self.confirmed_ms = self.confirmed_ms.max(Some(up_ms));
+        }
     }
 
     pub fn hear(&mut self, voucher: &Voucher, Generations { asked_ms, by_witness }: &Generations) {

@@ -5,6 +5,7 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::sync::OnceLock;
 
 use anyhow::{Context, Result, ensure};
 use basin_archive::durable::{PUBLIC_MODE, replace};
@@ -26,13 +27,23 @@ pub struct Vouched {
     pub voucher: Voucher,
     /// `None` if it came without its roster's text, as from a server of data format 8.
     pub annex: Option<VouchedAnnex>,
+    /// That of the [`BareVoucher`], if the dam has one and a source has shown it.
+    pub saved_annex: Option<VouchedAnnex>,
     json: VoucherWithRosterJson,
+}
+
+/// A genuine voucher that the last run saved without its roster. The sources are asked for that, since it
+/// names the dam's datum.
+pub struct BareVoucher {
+    pub voucher: Voucher,
+    pub annex: OnceLock<VouchedAnnex>,
 }
 
 impl Vouched {
     fn unchecked(json: VoucherWithRosterJson) -> Self {
         let voucher = SignedVoucher::from(json.voucher.clone()).voucher;
-        Self { annex: json.roster_text.as_ref().and_then(|it| voucher.annex_in(it)), voucher, json }
+        let annex = json.roster_text.as_ref().and_then(|it| voucher.annex_in(it));
+        Self { voucher, annex, saved_annex: None, json }
     }
 }
 
@@ -53,12 +64,12 @@ pub struct VoucherFile(pub [PathBuf; 2]);
 impl VoucherFile {
     /// Gives the guard what the last run saved. A file that is damaged, or of another key, still shows that the
     /// dam has had a datum.
-    pub fn restore(&self, pin: &Pin, guard: &mut Guard) -> Result<()> {
+    pub fn restore(&self, pin: &Pin, guard: &mut Guard) -> Result<Option<BareVoucher>> {
         let read =
             |path| serde_json::from_slice(&fs::read(path).ok()?).ok().map(Vouched::unchecked);
         let found = self.0.iter().filter(|it| it.exists()).map(|path| (path, read(path)));
         let date = |it: &Option<Vouched>| it.as_ref().map(|it| it.voucher.from_epoch);
-        let Some((path, saved)) = found.max_by_key(|(_, it)| date(it)) else { return Ok(()) };
+        let Some((path, saved)) = found.max_by_key(|(_, it)| date(it)) else { return Ok(None) };
         let annex = saved.as_ref().and_then(|it| it.annex.clone());
         let checked = saved.context("it is unreadable").and_then(|it| pin.check(it.json));
         let path = path.display();
@@ -66,8 +77,9 @@ impl VoucherFile {
             .inspect_err(|error| tracing::warn!(%path, %error, "ignoring the saved voucher"))
             .ok();
         guard.recall_the_datum(annex, date(&checked).unwrap_or(0));
-        checked.map(|it| guard.vouch_on(&it.voucher, it.annex.as_ref())).transpose()?;
-        Ok(())
+        let Some(Vouched { voucher, annex, .. }) = checked else { return Ok(None) };
+        guard.vouch_on(&voucher, annex.as_ref())?;
+        Ok(annex.is_none().then(|| BareVoucher { voucher, annex: OnceLock::new() }))
     }
 
     pub fn save(&self, vouched: &Vouched, writer: &mut Writer) {

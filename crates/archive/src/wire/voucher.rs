@@ -15,6 +15,12 @@ pub struct VoucherWithRosterJson {
     pub roster_text: Option<String>,
 }
 
+/// `/v1/reaches/{reach}/proofs/roster/{epoch}`.
+#[derive(Serialize, Deserialize)]
+pub struct RosterTextJson {
+    pub roster_text: String,
+}
+
 /// As it comes with reports, and as a relay keeps it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VoucherJson {
