@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use basin_archive::wire::MAX_REPORT_EPOCHS_PER_ANSWER;
-use basin_archive::{Finding, RECENT_REPORT_EPOCHS, ReportFiles, SPARE_REPORT_EPOCHS};
+use basin_archive::{
+    Finding, RECENT_REPORT_EPOCHS, ReportFiles, SPARE_REPORT_EPOCHS, UNCOPIED_REPORT_EPOCHS,
+};
 use basin_reading::Epoch;
 use futures_util::future::OptionFuture;
 use tokio::sync::Semaphore;
@@ -14,6 +16,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::ReportRetention;
+use crate::client::ClientError;
 use crate::reach::{Reach, lock};
 use crate::reports::{Untaken, fetch};
 
@@ -28,8 +31,63 @@ pub async fn fill_from_a_witness(reach: &Arc<Reach>, witness: &str) {
         (RECENT_REPORT_EPOCHS..SPARE_REPORT_EPOCHS, reach.services.report_turns.of(witness));
     tokio::join!(
         fill(reach, witness, 1..spare.start, None),
-        fill(reach, witness, spare, Some(&turns))
+        fill(reach, witness, spare, Some(&turns)),
+        relieve(reach, witness, &turns)
     );
+}
+
+/// A witness keeps still older reports until a relay says that it has copied them. It never returns.
+async fn relieve(reach: &Arc<Reach>, witness: &str, turns: &Semaphore) {
+    let (first_epoch, mut copied_before) = (first_epoch(reach).await, 0);
+    loop {
+        let ago = |epochs| reach.archive.open_epoch().saturating_sub(epochs);
+        let first = ago(UNCOPIED_REPORT_EPOCHS).max(first_epoch).max(copied_before);
+        let end = *ReportFiles::span_of(ago(SPARE_REPORT_EPOCHS)).start();
+        if first < end {
+            match copy_old(reach, witness, first..end, turns).await {
+                Ok(()) => copied_before = end,
+                // Neither a full disk nor a witness that keeps no files is soon mended.
+                Err(
+                    Untaken::Store(_) | Untaken::Client(ClientError::Refused { status: 404, .. }),
+                ) => {}
+                Err(why) => {
+                    rest(reach, witness, &why).await;
+                    continue;
+                }
+            }
+        }
+        sleep(LIST_EVERY).await;
+    }
+}
+
+async fn copy_old(
+    reach: &Arc<Reach>,
+    witness: &str,
+    epochs: Range<Epoch>,
+    turns: &Semaphore,
+) -> Result<(), Untaken> {
+    let [list, receipt] =
+        [0, epochs.end].map(|it| reach.path(format!("reports/held?copied_before={it}")));
+    let listed: BTreeSet<Epoch> = reach.services.client.get_json(witness, &list).await?;
+    let mut from = epochs.start;
+    while from < epochs.end {
+        let (file, _turn) = (ReportFiles::span_of(from), turns.acquire().await);
+        let end = if listed.contains(file.start()) { file.end() + 1 } else { from };
+        from = fill_first_gaps(reach, witness, from..end, 0..0).await?.unwrap_or(file.end() + 1);
+    }
+    let archive = reach.archive.clone();
+    spawn_blocking(move || archive.sync_reports()).await??;
+    reach.services.client.get(witness, &receipt).await?;
+    Ok(())
+}
+
+async fn first_epoch(reach: &Reach) -> Epoch {
+    loop {
+        match reach.archive.keyed() {
+            Some(keyed) => return keyed.first_epoch,
+            None => sleep(LOOK_EVERY).await,
+        }
+    }
 }
 
 /// Asks a source once for each epoch that lacks some reports here, when its age in epochs is in this range.
@@ -77,9 +135,7 @@ pub async fn fill(reach: &Arc<Reach>, source: &str, ages: Range<u64>, turns: Opt
 /// It never returns.
 pub async fn copy_floods(reach: Arc<Reach>, peer: String, rule: ReportRetention) {
     let mut done = BTreeSet::new();
-    while reach.archive.keyed().is_none() {
-        sleep(LOOK_EVERY).await;
-    }
+    first_epoch(&reach).await;
     loop {
         match copy_listed(&reach, &peer, &rule, &mut done).await {
             Ok(()) => sleep(LIST_EVERY).await,

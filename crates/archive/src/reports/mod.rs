@@ -15,7 +15,7 @@ use basin_reading::{Epoch, Member, Outcome, Roster, Scale, SignedReport, SignedV
 use tokio::sync::watch;
 
 pub use self::files::{Finding, ReportFiles};
-pub use self::spare::SPARE_REPORT_EPOCHS;
+pub use self::spare::{SPARE_REPORT_EPOCHS, UNCOPIED_REPORT_EPOCHS};
 use crate::wire::{OutcomeJson, ReportEventJson, ReportJson, ReportsJson};
 use crate::{Archive, StoreError, lock};
 
@@ -27,6 +27,8 @@ pub(crate) struct Reports {
     recent: Mutex<BTreeMap<Epoch, Recent>>,
     files: OnceLock<(ReportFiles, Keeper)>,
     known_scale: scale::KnownScale,
+    /// At a witness: a relay has said that it has the reports before this epoch.
+    copied_before: Mutex<Epoch>,
     /// Apart from the archive's other changes, which wake every subscriber.
     arrivals: watch::Sender<()>,
     /// Counts the clients that have waited for a sync.

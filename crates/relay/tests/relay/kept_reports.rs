@@ -266,7 +266,7 @@ async fn live_reports_that_the_disk_refused_are_fetched_once_it_takes_them() {
 }
 
 #[tokio::test]
-async fn a_days_reports_and_vouchers_outlast_the_absence_of_every_relay() {
+async fn reports_and_vouchers_outlast_the_absence_of_every_relay() {
     let mut rig = by_the_minute(14);
     let (too_old, epoch, now) = (rig.first_epoch, rig.group.now() - 1000, rig.group.now());
     swap_at(&mut rig, epoch + 1);
@@ -282,28 +282,17 @@ async fn a_days_reports_and_vouchers_outlast_the_absence_of_every_relay() {
         eventually("the witness saves them", async || is_saved(epoch)).await;
     }
     witness.publish_voucher(rig.group.vouch_for(rig.rosters.newest()));
-    witness.publish_reports(now, &[]);
-    witness.record(&[rig.group.reading(now)]).unwrap();
-    eventually("it deletes the old ones", async || !is_saved(too_old)).await;
-    let relay = rig.relay();
-    until_holding(&relay, epoch, 27).await;
-    assert_eq!(relay.archive.voucher_at(epoch), Some(old_voucher));
-}
-
-#[tokio::test]
-#[should_panic(expected = "the witness has dropped them")]
-async fn known_issue_reports_outlast_an_absence_of_every_relay_for_over_a_day() {
-    let mut rig = by_the_minute(14);
-    let (old, now, witness) = (rig.first_epoch, rig.group.now(), rig.witnesses[0].archive.clone());
-    witness.keep_spare_reports(30);
-    rig.start(0..1);
-    witness.record_reports(old, &doubtful(&rig, old)).unwrap();
     witness.record(&[rig.group.reading(now)]).unwrap();
     witness.publish_reports(now, &doubtful(&rig, now));
-    let spans = || witness.report_files().unwrap().spans();
-    eventually("it saves the new ones", async || spans().contains(&ReportFiles::span_of(now)))
-        .await;
-    assert!(!witness.reports(old).is_empty(), "the witness has dropped them");
+    eventually("it has looked for old ones", async || is_saved(now)).await;
+    let relay = rig.relay();
+    // A witness whose disk is short of room keeps only a day's.
+    if witness.disk().is_some_and(|it| it.free_bytes > (it.size_bytes / 4 * 3).min(20 << 30)) {
+        until_holding(&relay, too_old, 27).await;
+    }
+    eventually("it deletes the old ones", async || !is_saved(too_old)).await;
+    until_holding(&relay, epoch, 27).await;
+    assert_eq!(relay.archive.voucher_at(epoch), Some(old_voucher));
 }
 
 #[tokio::test]
