@@ -1,9 +1,11 @@
 """The Python package as pip installs it, TLS, and pages of another origin, on one real basin."""
 
 import contextlib
+import csv
 import importlib
 import os
 import re
+import shutil
 import socket
 import subprocess
 import sys
@@ -17,7 +19,8 @@ from playwright.sync_api import sync_playwright
 
 from support.basin import small_basin
 from support.cache import nginx
-from support.dam import GOOD, run_dam
+from support.certificate import write_certificate
+from support.dam import GOOD, TIME_UNVERIFIED, run_dam
 from support.system import BASIN, ROOT, free_port, get, get_json, program, running, wait_for
 
 
@@ -129,6 +132,11 @@ def test_the_witnesses_votes_take_a_stream_past_missed_epochs_while_a_source_is_
         list(map(basin.start, stations))
         reach = client.Reach("r01", key, [f"127.0.0.1:{free_port()}", basin.url("")])
         assert next(reach.stream(after=epoch - 1)).epoch > epoch
+        first = get_json(basin.url("/v1/reaches"))[0]["first_epoch"]
+        start = client.reading.load_key(key), get_json(url + "proofs/key")["proof"]
+        assert client.proofs.check_start(voucher, *start) == first
+        assert client.proofs.check_start(voucher._replace(roster=bytes(32)), *start) == 0
+        assert next(reach.stream(after=0)) == next(reach.stream(after=first - 1))
         assert get_json(f"{url}pages?from={epoch}&to={epoch}") == []
 
 
@@ -172,12 +180,13 @@ def test_the_readmes_example_runs(client, basin):
 
 
 @pytest.fixture
-def tls(basin, tmp_path):
-    """The relay behind TLS, and an environment that trusts its certificate."""
+def tls(basin, tmp_path, request):
+    """The relay behind TLS, and an environment that trusts its certificate.
+
+    That is valid for two days around now, or around so many days from now.
+    """
     cert, key, port = tmp_path / "cert.pem", tmp_path / "key.pem", free_port()
-    request = f"req -x509 -newkey rsa:2048 -nodes -subj /CN=relay -keyout {key} -out {cert}"
-    request += " -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
-    subprocess.run([program("openssl"), *request.split()], check=True, capture_output=True)
+    write_certificate(cert, key, getattr(request, "param", 0))
     front = f"OPENSSL-LISTEN:{port},bind=127.0.0.1,fork,verify=0,cert={cert},key={key}"
     with running(program("socat"), front, f"TCP:{basin.cluster.processes['relay1'].http}"):
         wait_for("TLS", lambda: socket.create_connection(("127.0.0.1", port))).close()
@@ -190,6 +199,19 @@ def test_a_dam_and_watch_follow_a_relay_over_tls(basin, tls, tmp_path):
         dam.wait_until(quality=GOOD)
     with running(BASIN, "watch", url, env=env, stdout=subprocess.PIPE, text=True) as watch:
         assert any("r01" in line for line in watch.stdout)
+
+
+@pytest.mark.parametrize("tls", [-400, 400], indirect=True)
+def test_a_dam_keeps_a_source_whose_certificate_does_not_fit_its_clock(basin, tls, tmp_path):
+    url, env = tls
+    with (
+        run_dam(tmp_path / "untrusting", basin.key_pem(), None, [url]) as untrusting,
+        run_dam(tmp_path / "dam", basin.key_pem(), None, [url], env=env) as dam,
+    ):
+        dam.wait_until(quality=GOOD)
+        assert untrusting.block().quality == TIME_UNVERIFIED
+    watch = subprocess.run([BASIN, "watch", url], env=env, capture_output=True, timeout=60)
+    assert b"certificate" in watch.stderr
 
 
 def test_an_untrusted_certificate_is_refused_by_name(tls):
@@ -227,6 +249,19 @@ def test_history_and_reports_come_whole_through_the_shipped_cache(client, basin,
         assert client.Reach("r01", basin.key, cache).history(*span).equals(direct.history(*span))
         evidence = get_json(f"{cache}/v1/reaches/r01/epochs/{last.epoch}/reports")
     assert evidence["level_mm"] == last.level_mm and len(evidence["reports"]) >= 2
+
+
+def test_the_list_of_reports_has_a_reading_that_the_first_relay_denies(basin, tmp_path):
+    desk = shutil.copytree(basin.directory / "charters", tmp_path / "desk")
+    with (
+        liar(basin, lambda it: LIES["denies"](it) if one < other else it) as one,
+        liar(basin, lambda it: LIES["denies"](it) if other < one else it) as other,
+    ):
+        subprocess.run([BASIN, "enrol", desk, "--relays", f"{one},{other}"], check=True)
+        listed = subprocess.check_output([BASIN, "reports", desk, "--keys", basin.directory])
+    rows = csv.DictReader(listed.decode().splitlines())
+    denied = {int(it["epoch"]) for it in rows if it["reading_status"] == "missed"}
+    assert not denied & dict(signed(basin, basin.latest()["epoch"])).keys()
 
 
 def test_a_reach_is_found_by_position_once_the_authority_has_signed_one(basin, tmp_path):

@@ -14,7 +14,8 @@ from .reading import Forgery
 
 Json = Mapping[str, Any]
 # As the protocol encodes them.
-MISSED, NO_LEVEL, PRECOMMIT = 0, b"\0", b"\1"
+MISSED, START, NO_LEVEL, PRECOMMIT, SOME = 0, 6, b"\0", b"\1", b"\1"
+VOTE_BYTES = 65
 
 
 class Page(NamedTuple):
@@ -73,18 +74,47 @@ def check_missed(voucher: Voucher, proof: str) -> range:
     if generation != voucher.generation or first < voucher.from_epoch:
         return range(0)
     ballot = encoded.getvalue()[: encoded.tell()]
-    value = hashlib.sha256(_text("basin digest v2") + _text("epochs") + NO_LEVEL).digest()
+    is_missed = _number(encoded) == MISSED
+    is_settled = _is_settled(voucher, ballot, _text("epochs") + NO_LEVEL, encoded.read())
+    return range(first, last + 1) if is_missed and is_settled else range(0)
+
+
+def check_start(voucher: Voucher, key: Ed25519PublicKey, proof: str) -> int:
+    """The reach's first epoch, if this is the settled record that starts the reach. Else 0."""
+    encoded, raw_key = io.BytesIO(base64.b64decode(proof)), key.public_bytes_raw()
+    _first, _last, _round, generation = (_number(encoded) for _ in range(4))
+    ballot = encoded.getvalue()[: encoded.tell()]
+    _slot, _generation, _time_ms, deed = (_number(encoded) for _ in range(4))
+    if (generation, deed, encoded.read(65)) != (
+        voucher.generation,
+        START,
+        SOME.join([raw_key] * 2),
+    ):
+        return 0
+    # The votes follow the rest of the record, which is not parsed. So each count of them is tried.
+    rest = encoded.getvalue()[len(ballot) :]
+    for count in range(1, len(voucher.witnesses) + 1):
+        end = -1 - count * VOTE_BYTES
+        if _is_settled(voucher, ballot, _text("log") + rest[:end], rest[end:]):
+            return _number(encoded)
+    return 0
+
+
+def _is_settled(voucher: Voucher, ballot: bytes, value: bytes, votes: bytes) -> bool:
+    """`votes` is their count, and then each one's seat and signature."""
     vote = b"basin statement v2\n" + _text("witness's vote") + voucher.roster + PRECOMMIT
-    verdict, count, seats = _number(encoded), _number(encoded), len(voucher.witnesses)
-    votes = {encoded.read(1)[0]: encoded.read(64) for _ in range(count)}
+    vote += ballot + hashlib.sha256(_text("basin digest v2") + value).digest()
+    by_seat = {
+        votes[at]: votes[at + 1 : at + VOTE_BYTES] for at in range(1, len(votes), VOTE_BYTES)
+    }
     try:
-        for seat, signature in votes.items():
-            voucher.witnesses[seat].verify(signature, vote + ballot + value)
+        for seat, signature in by_seat.items():
+            voucher.witnesses[seat].verify(signature, vote)
     except (IndexError, InvalidSignature):
         # Witnesses take some signatures that this library refuses, so the source may be honest.
-        return range(0)
-    is_settled = verdict == MISSED and len(votes) > (seats + (seats - 1) // 3) // 2
-    return range(first, last + 1) if is_settled else range(0)
+        return False
+    seats = len(voucher.witnesses)
+    return len(by_seat) > (seats + (seats - 1) // 3) // 2
 
 
 def _check(kind: str, reach: str, key: Ed25519PublicKey, lines: list[str], signed: Json) -> None:

@@ -87,7 +87,8 @@ impl Relays {
         stream::iter(epochs.step_by(length as usize)).map(batch).buffered(BATCHES_AT_ONCE)
     }
 
-    /// Asks one relay after another, until it has every station's report of every epoch.
+    /// Asks one relay after another, until it has the reading and every station's report of every epoch.
+    /// Any other verdict is only one relay's word.
     async fn batch(&self, epochs: Range<Epoch>, every: u64) -> Result<Batch> {
         let (checker, Range { start, end }) = (self.checker, epochs.clone());
         let query = format!("from={start}&to={}&every={every}&raw=yes", end - 1);
@@ -106,8 +107,9 @@ impl Relays {
                 let epoch = json.outcome.epoch;
                 if lacking.contains(&epoch) {
                     let pooled = checker.pool(found.remove(&epoch), json);
-                    if voucher_of(&pooled)
-                        .is_some_and(|it| it.stations.len() == pooled.reports.len())
+                    if matches!(pooled.outcome.verdict, Verdict::Signed { .. })
+                        && voucher_of(&pooled)
+                            .is_some_and(|it| it.stations.len() == pooled.reports.len())
                     {
                         lacking.remove(&epoch);
                     }

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use basin_archive::Archive;
-use basin_archive::wire::OutcomeJson;
+use basin_archive::wire::{OutcomeJson, Verdict};
 use basin_reading::Epoch;
 
 use super::given::ALERTS_KEPT;
@@ -60,13 +60,18 @@ impl Common {
     pub fn read_up_to(&mut self, settings: &Settings, archive: &Archive, latest: OutcomeJson) {
         for held in outcomes(archive, self.next, latest.epoch) {
             let outcome = if held.epoch == latest.epoch { latest } else { held };
-            if outcome.signed_reading().is_some() {
+            match outcome.verdict {
                 // A bound changes as reports come and go, and must not make an alert a new one.
-                self.observe(settings, OutcomeJson { bound_mm: None, ..outcome });
-            } else if outcome == archive.json(outcome.epoch, None) {
-                let joined = self.gaps.pop_if(|gap| gap.end() + 1 == outcome.epoch);
-                self.gaps.push(joined.map_or(outcome.epoch, |gap| *gap.start())..=outcome.epoch);
-                (self.is_whole, self.gap_ms) = (false, Some(outcome.time_ms));
+                Verdict::Signed { .. } => {
+                    self.observe(settings, OutcomeJson { bound_mm: None, ..outcome })
+                }
+                Verdict::Missed => {}
+                Verdict::Unknown => {
+                    let joined = self.gaps.pop_if(|gap| gap.end() + 1 == outcome.epoch);
+                    self.gaps
+                        .push(joined.map_or(outcome.epoch, |gap| *gap.start())..=outcome.epoch);
+                    (self.is_whole, self.gap_ms) = (false, Some(outcome.time_ms));
+                }
             }
             self.next = outcome.epoch.saturating_add(1);
         }
