@@ -71,13 +71,13 @@ impl Entry {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Deed {
-    /// K2.
+    /// Begins a new sharing, and names the keys to which its shares are dealt (K2).
     Plan(Plan),
-    /// K4.
+    /// Ends the plan, and names the dealings that make up the new sharing (K4).
     Result(Box<PlanResult>),
-    /// K4.
+    /// Ends the plan without a sharing (K4).
     Failure,
-    /// K6.
+    /// The sharings before the one that this keeps are to be erased (K6).
     Erasure(Erasure),
     /// K7: a page, and the scores that its scorecard is the median of.
     Page(Box<Page>, Vec<Signed<Scores>>),
