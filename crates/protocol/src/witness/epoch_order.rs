@@ -6,7 +6,7 @@
 //!
 //! **Why a permit that nobody has shown is covered too.** It needs a quorum's prevotes, as does the next
 //! level, and the two quorums share an honest witness. So a witness also waits for an open epoch in which it
-//! has prevoted a level, or holds a proposal. Such an epoch may never be settled, so that wait has an end.
+//! has prevoted a level, or holds a proposal or lock. Such an epoch may never be settled, so that wait has an end.
 //! It counts the readings that it has cost, and not time, which any long outage would use up.
 //!
 //! **Why no permit stops a reach for good.** Any unerased sharing signs a permit of any age (S1, S5).
@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use basin_reading::Epoch;
 
-use crate::consensus::{Phase, Settled};
+use crate::consensus::{Lock, Phase, Settled};
 use crate::history::WINDOW_EPOCHS;
 use crate::machine::{Action, Label, Saved};
 use crate::offence::{Offence, require};
@@ -52,8 +52,8 @@ impl EpochOrder {
 
     /// The witness is ready to prevote a level. `None` if it must not. Otherwise it returns a write, for
     /// which the prevote does not wait: that shares the lock's sync (D2).
-    pub fn prevote(&mut self, view: View, epoch: Epoch) -> Option<Action> {
-        if self.allows_a_level(view, epoch) {
+    pub fn prevote(&mut self, view: View, locks: &[Lock<Verdict>], epoch: Epoch) -> Option<Action> {
+        if self.allows_a_level(view, locks, epoch) {
             return Some(put(Label(PREVOTED_LABEL.into()), self.prevoted.insert(epoch)));
         }
         let earlier = self.held_back.range(..epoch).rev().take(EPOCHS_BEHIND_AN_OPEN_ONE);
@@ -62,10 +62,12 @@ impl EpochOrder {
     }
 
     /// Whether the witness may prevote a level in this epoch's round 0.
-    pub fn allows_a_level(&self, view: View, epoch: Epoch) -> bool {
+    pub fn allows_a_level(&self, view: View, locks: &[Lock<Verdict>], epoch: Epoch) -> bool {
         let Knowledge { history, log, .. } = view.known;
         let permitted = history.permits(0..=epoch).map(|it| it.reading().epoch);
-        let has_a_level = history.proposals.epochs().copied().chain(self.prevoted);
+        // After a lost disk it has only the locks, from its spare copy or from its peers (C5).
+        let locked = locks.iter().filter(|it| it.value != Verdict::Missed).map(|it| it.span.last);
+        let has_a_level = history.proposals.epochs().copied().chain(self.prevoted).chain(locked);
         let open = has_a_level.filter(|it| log.state().first_votable() <= Some(*it));
         let awaited = permitted.chain(open).filter(|it| *it < epoch).filter(|it| {
             self.held_back.range(it + 1..epoch).count() < self.epochs_behind(view, *it)

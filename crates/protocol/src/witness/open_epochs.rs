@@ -157,7 +157,7 @@ impl Witness {
     ) -> Result<Vec<Effect>, E> {
         let roster = view.known.rosters.at(epoch);
         let (awaited, generation) = (self.absences.awaited(roster), roster.generation);
-        let is_barred = !self.epoch_order.allows_a_level(view, epoch);
+        let is_barred = !self.epoch_order.allows_a_level(view, self.epochs.locks(), epoch);
         let Some(open) = self.open(view, epoch) else { return Ok(Vec::new()) };
         open.choosing.is_barred = is_barred;
         let may_sign =
@@ -191,8 +191,8 @@ impl Witness {
         }
         let round_begins_ms = Epochs(view).first_round(epoch)?.start;
         open.prevote_at_ms = Some(round_begins_ms).filter(|it| *it > view.now.unix_ms);
-        let save =
-            open.prevote_at_ms.is_none().then(|| self.epoch_order.prevote(view, epoch))??;
+        let prevote = || self.epoch_order.prevote(view, self.epochs.locks(), epoch);
+        let save = open.prevote_at_ms.is_none().then(prevote)??;
         open.has_prevoted = true;
         Some((choice, save))
     }

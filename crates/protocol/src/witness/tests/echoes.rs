@@ -114,7 +114,7 @@ fn c6_a_permit_that_later_rosters_disallow_holds_up_no_level() {
     let allows_a_level = [first - 1, first].map(|from_epoch| {
         let change = Change::Settings(reach.known.rosters.charter().settings);
         amend(&mut reach.known.rosters, from_epoch, change);
-        EpochOrder::default().allows_a_level(reach.view(), first + 1)
+        EpochOrder::default().allows_a_level(reach.view(), &[], first + 1)
     });
     assert_eq!(allows_a_level, [false, true]);
 }
@@ -125,7 +125,7 @@ fn c6_an_unsigned_permit_holds_up_levels_and_its_page_unless_it_has_two_proposal
     let states = [100, 101].map(|level_mm| {
         reach.archive.outcomes.clear();
         echo(reach, level_mm, true);
-        let allows_a_level = EpochOrder::default().allows_a_level(reach.view(), first + 1);
+        let allows_a_level = EpochOrder::default().allows_a_level(reach.view(), &[], first + 1);
         let mut wait = crate::history::Wait::default();
         let known = (&reach.known.rosters, &reach.known.history);
         let undecided_after = (1..=2 * PATIENCE_EPOCHS).find(|signed_since| {
