@@ -39,6 +39,7 @@ pub(super) struct Poll<V> {
     pub votes: BTreeMap<Vote, Signatures>,
     /// C2: the ballot that each witness has first prevoted in round 0, though no quorum needed it.
     first_prevotes: BTreeMap<NodeKey, Ballot>,
+    pub has_precommitted_late: bool,
 }
 
 impl PollId {
@@ -62,6 +63,7 @@ impl<V: Value> Poll<V> {
             values: BTreeMap::new(),
             votes: BTreeMap::new(),
             first_prevotes: BTreeMap::new(),
+            has_precommitted_late: false,
         }
     }
 
@@ -77,22 +79,22 @@ impl<V: Value> Poll<V> {
         Some(Backed { span, round, generation, value, votes })
     }
 
-    /// C2: whether this prevote, from its author, is the last for one ballot in round 0 of all the
-    /// witnesses that are not away.
-    pub fn is_unanimous_with(
-        &mut self,
-        from: NodeKey,
-        ballot: Ballot,
-        is_away: impl Fn(&NodeKey) -> bool,
-    ) -> bool {
+    /// Returns whether this is its author's first prevote in a round 0.
+    pub fn note_prevote(&mut self, from: NodeKey, ballot: Ballot) -> bool {
         let is_new = ballot.round == FIRST_ROUND
             && self.roster.witness_seat(&from).is_some()
             && !self.first_prevotes.contains_key(&from);
         if is_new {
             self.first_prevotes.insert(from, ballot);
         }
+        is_new
+    }
+
+    /// C2: the ballot that all the witnesses that are not away have prevoted in round 0.
+    pub fn unanimous(&self, is_away: impl Fn(&NodeKey) -> bool) -> Option<Ballot> {
+        let ballot = *self.first_prevotes.values().next()?;
         let agrees = |key| self.first_prevotes.get(key).map_or(is_away(key), |it| *it == ballot);
-        is_new && self.roster.witnesses.iter().all(|it| agrees(&it.key))
+        self.roster.witnesses.iter().all(|it| agrees(&it.key)).then_some(ballot)
     }
 
     /// Returns whether the vote is new, and was still needed.

@@ -134,6 +134,20 @@ fn c5_a_witness_votes_in_no_round_that_began_before_it_started_or_is_over() {
 }
 
 #[test]
+fn c1_a_busy_witness_prevotes_what_leaders_bring_in_after_the_round_unless_it_has_voted() {
+    let late_ms = TICK_MS + PERIOD_MS + ROUND_MS;
+    let (mut busy, line) = fresh_witness(0);
+    assert_eq!(kinds(busy.prevote_first(&line, late_ms, EPOCH, 0)), ["prevote"]);
+    let ((mut voted, _), (mut restarted, _)) = (fresh_witness(0), fresh_witness(TICK_MS + 1));
+    voted.prevote_first(&line, TICK_MS, EPOCH, 1);
+    for now_ms in (0..12).map(|periods| late_ms + periods * PERIOD_MS) {
+        voted.wake(&line, now_ms);
+        assert!(voted.prevote_first(&line, now_ms, EPOCH, 0).is_empty());
+        assert!(restarted.prevote_first(&line, now_ms, EPOCH, 0).is_empty());
+    }
+}
+
+#[test]
 fn c4_a_witness_whose_clock_has_gone_back_prevotes_nothing_against_its_saved_lock() {
     let prevotes_of = |value| {
         let (mut before, line) = fresh_witness(0);

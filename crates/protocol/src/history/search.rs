@@ -163,6 +163,8 @@ pub struct Searches {
     /// K7: for what the next page rests on, where an outage lies between that and the recent epochs.
     next_page: Search,
     pub copying: Copying,
+    /// L1: it is a witness that has postponed an epoch, and so may not have read the last one's votes yet.
+    pub is_busy: bool,
 }
 
 impl Searches {
@@ -170,7 +172,17 @@ impl Searches {
         let (recent, wanted, sources, old, blank, next_page) = Default::default();
         let copying = Copying::new(backfill_bytes_per_s);
         let backfill_bytes_per_s = backfill_bytes_per_s.min(SEARCH_BYTES_PER_S);
-        Self { backfill_bytes_per_s, recent, wanted, sources, old, blank, next_page, copying }
+        Self {
+            backfill_bytes_per_s,
+            recent,
+            wanted,
+            sources,
+            old,
+            blank,
+            next_page,
+            copying,
+            is_busy: false,
+        }
     }
 
     /// A client has asked for this epoch. It waits its turn only behind another of the same page,
@@ -233,7 +245,7 @@ impl Searches {
         let (mut asks, at_once) = (Vec::new(), Waits { retry_ms, pace_ms: 0, rest_ms: period_ms });
         let has_stopped =
             (0..UNSIGNED_EPOCHS).all(|ago| ledger.signed_mm(closed.saturating_sub(ago)).is_none());
-        let is_patient = has_stopped && copied_from.is_empty();
+        let is_patient = self.is_busy || (has_stopped && copied_from.is_empty());
         let waits = if is_patient { Waits { retry_ms: period_ms, ..at_once } } else { at_once };
         asks.extend(self.recent.ask(now_ms, waits, peers, within(recent_first, closed, Gaps::All)));
         let mut busy_pages = BTreeSet::new();

@@ -33,6 +33,10 @@ impl Witness {
             Some(Postponed { epoch, messages: Vec::new(), used_bytes: BTreeMap::new() });
     }
 
+    pub fn has_postponed(&self) -> bool {
+        self.postponed.is_some()
+    }
+
     /// The messages that have waited, in the order in which they came.
     pub fn resume(&mut self) -> Vec<(NodeKey, ToWitness)> {
         self.postponed.take().map(|it| it.messages).unwrap_or_default()
