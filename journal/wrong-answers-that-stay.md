@@ -64,4 +64,4 @@ To judge the branches by an erasure with only 16 confirmations would close more 
 **Two keys at a founding.** Two lying witnesses settle two results while the honest two are apart. A station could wait for 23 founders' signatures on the result, since two such sets share an honest station.
 Eight silent founders would then stop a founding that the authority may order without 14.
 
-The remedies in this section from the dam's onwards were weighed by reasoning, and none was built.
+The remedies in this section from the dam's onwards were only weighed here. [Later trials](trials-on-stolen-keys.md) built them or others, and three worked. [The index](what-is-left.md) has what is left.
