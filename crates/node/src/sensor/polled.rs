@@ -31,7 +31,7 @@ impl Measurement {
 
 pub enum SlowGauge {
     /// With its port, once that is open.
-    Sdi12(Sdi12Config, Option<tokio_serial::SerialStream>),
+    Sdi12(Sdi12Config, Option<sdi12::Port>),
     Command(CommandConfig),
 }
 

@@ -378,4 +378,11 @@ mod tests {
         let steps = [("5,1007", 5), ("", 10), ("\n15,1008", 15), ("", 20), ("", 900)];
         assert_eq!(reports(None, steps), [Some(1000), Some(1007), Some(1007), Some(1008), None]);
     }
+
+    #[test]
+    #[should_panic(expected = "an old level")]
+    fn known_issue_a_logger_that_writes_milliseconds_gives_no_report() {
+        let steps = [("5000,7\n", 5), ("10000,8\n", 10), ("15000,9\n", 15), ("20000,9\n", 20)];
+        assert_eq!(reports(None, steps)[3], None, "an old level");
+    }
 }

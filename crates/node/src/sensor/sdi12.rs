@@ -5,7 +5,8 @@
 //!
 //! Answers do not say which command they are for. But they come in order, and a command that is
 //! repeated gets the same answer again. So each repeat leaves a copy of its answer *owed*, and such
-//! a copy is never taken for the answer to the next command.
+//! a copy is never taken for the answer to the next command. A measurement that fails may leave
+//! answers whose text is not known, so the next one waits for those.
 
 use std::time::Duration;
 
@@ -30,6 +31,8 @@ const FIRST_BYTE: Duration = Duration::from_millis(55);
 const SENDS_AFTER_A_BREAK: usize = 3;
 /// The longest answer takes 0.7 s at 1,200 baud.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// After so long a silence, an adapter that queues commands has no answer left.
+const LATEST_ANSWER: Duration = Duration::from_secs(8);
 const TRIES: usize = 3;
 const MAX_LINE_BYTES: usize = 128;
 const GARBLED: &str = "the gauge's answer is garbled";
@@ -43,14 +46,28 @@ fn open(config: &Sdi12Config) -> Result<SerialStream> {
     port.open_native_async().context(UNREACHABLE)
 }
 
-/// The port is `kept` until it is unplugged, since some adapters restart whenever it is opened.
-pub(super) async fn measure(
-    config: &Sdi12Config,
-    kept: &mut Option<SerialStream>,
-) -> Result<Measurement> {
+/// The port stays open until it is unplugged, since some adapters restart whenever it is opened.
+pub struct Port {
+    stream: SerialStream,
+    /// The commands that have been sent, less the answers that have been heard.
+    unanswered: usize,
+    /// One of those may have asked for a part of the values.
+    may_owe_values: bool,
+}
+
+impl Port {
+    fn new(stream: SerialStream) -> Self {
+        Self { stream, unanswered: 0, may_owe_values: false }
+    }
+}
+
+pub(super) async fn measure(config: &Sdi12Config, kept: &mut Option<Port>) -> Result<Measurement> {
+    if let Some(port) = kept.as_mut().filter(|it| it.may_owe_values) {
+        Bus::new(port, config).drop_late_answers().await;
+    }
     let time_ms = now_ms().cast_signed();
-    let working = kept.take().filter(|it| it.clear(ClearBuffer::Input).is_ok());
-    let port = kept.insert(working.map_or_else(|| open(config), Ok)?);
+    let working = kept.take().filter(|it| it.stream.clear(ClearBuffer::Input).is_ok());
+    let port = kept.insert(working.map_or_else(|| open(config).map(Port::new), Ok)?);
     let values = Bus::new(port, config).values().await?;
     let too_few = || format!("the gauge gave {} values, which is fewer than `value`", values.len());
     let value = values.get(config.value as usize - 1).with_context(too_few)?;
@@ -58,7 +75,7 @@ pub(super) async fn measure(
 }
 
 struct Bus<'a> {
-    port: &'a mut SerialStream,
+    port: &'a mut Port,
     config: &'a Sdi12Config,
     /// The last command, which a single wire hands back.
     sent: String,
@@ -68,8 +85,15 @@ struct Bus<'a> {
 }
 
 impl<'a> Bus<'a> {
-    fn new(port: &'a mut SerialStream, config: &'a Sdi12Config) -> Self {
+    fn new(port: &'a mut Port, config: &'a Sdi12Config) -> Self {
         Self { port, config, sent: String::new(), heard: String::new(), owed: Vec::new() }
+    }
+
+    async fn drop_late_answers(&mut self) {
+        while self.port.unanswered > 0
+            && timeout(LATEST_ANSWER, self.answer()).await.is_ok_and(|it| it.is_ok())
+        {}
+        (self.port.unanswered, self.port.may_owe_values) = (0, false);
     }
 
     async fn values(&mut self) -> Result<Vec<f64>> {
@@ -93,11 +117,14 @@ impl<'a> Bus<'a> {
         let mut values = Vec::new();
         for part in 0..10 {
             if values.len() < count {
+                self.port.may_owe_values = true;
                 let more = self.ask(&format!("D{part}"), data).await?;
                 ensure!(!more.is_empty(), "the gauge gave up its measurement");
                 values.extend(more);
             }
         }
+        // The answer to the next command to measure comes after the copies that are still owed.
+        (self.port.unanswered, self.port.may_owe_values) = (self.owed.len(), false);
         // Otherwise a lost sign could put the temperature in the level's place.
         ensure!(values.len() == count, "{GARBLED}: it has {} values of {count}", values.len());
         Ok(values)
@@ -146,14 +173,15 @@ impl<'a> Bus<'a> {
         }
         let is_bare = self.config.adapter_baud.is_none();
         if is_bare {
-            self.port.set_break()?;
+            self.port.stream.set_break()?;
             sleep(BREAK).await;
-            self.port.clear_break()?;
+            self.port.stream.clear_break()?;
             sleep(REST).await;
         }
         for _ in 0..if is_bare { SENDS_AFTER_A_BREAK } else { 1 } {
             *sends += 1;
-            self.port.write_all(self.sent.as_bytes()).await?;
+            self.port.unanswered += 1;
+            self.port.stream.write_all(self.sent.as_bytes()).await?;
             let patience = CHARACTER * self.sent.len() as u32 + FIRST_BYTE;
             match timeout(patience, self.answer()).await {
                 Ok(answer) => return answer,
@@ -167,7 +195,11 @@ impl<'a> Bus<'a> {
     async fn answer(&mut self) -> Result<String> {
         loop {
             let line = self.line().await?;
-            let Some(at) = self.owed.iter().position(|it| *it == line) else { return Ok(line) };
+            let owed = self.owed.iter().position(|it| *it == line);
+            let is_service_request = owed.is_some() && line.len() == 1;
+            self.port.unanswered =
+                self.port.unanswered.saturating_sub((!is_service_request).into());
+            let Some(at) = owed else { return Ok(line) };
             self.owed.remove(at);
         }
     }
@@ -176,7 +208,7 @@ impl<'a> Bus<'a> {
     /// line is a character with a parity error, and stays, so that the line is refused.
     async fn line(&mut self) -> Result<String> {
         for _ in 0..MAX_LINE_BYTES {
-            match self.port.read_u8().await.context(UNREACHABLE)? {
+            match self.port.stream.read_u8().await.context(UNREACHABLE)? {
                 b'\0' | b'\r' | b'\n' if self.heard.is_empty() => {}
                 b'\n' => return Ok(std::mem::take(&mut self.heard).trim_end_matches('\r').into()),
                 byte if char::from(byte) == self.config.address && self.is_only_noise() => {
@@ -236,11 +268,15 @@ mod tests {
         }
     }
 
+    fn config(keys: &str) -> Sdi12Config {
+        let usual = "device = ''\naddress = '0'\nscale_mm = 1.0\noffset_mm = 0\nvalid = [0.0, 1.0]";
+        toml::from_str(&format!("measure = 'M'\n{keys}\n{usual}")).unwrap()
+    }
+
     /// The values of one measurement, from a sensor that answers each command with this text.
     async fn values(keys: &str, mut sensor: impl FnMut(&str) -> &'static str) -> Option<String> {
-        let usual = "device = ''\naddress = '0'\nscale_mm = 1.0\noffset_mm = 0\nvalid = [0.0, 1.0]";
-        let config = toml::from_str(&format!("measure = 'M'\n{keys}\n{usual}")).unwrap();
-        let (mut far, mut near) = SerialStream::pair().unwrap();
+        let (mut far, near) = SerialStream::pair().unwrap();
+        let (config, mut near) = (config(keys), Port::new(near));
         let serve = async {
             let mut command = String::new();
             while let Ok(byte) = far.read_u8().await {
@@ -321,5 +357,38 @@ mod tests {
             _ => "0+3.4\r\n",
         };
         assert_eq!(values("", sensor).await.unwrap(), "[3.4]");
+    }
+
+    #[tokio::test]
+    async fn the_answers_to_a_measurement_that_failed_are_not_taken_for_the_next() {
+        let (mut far, near) = SerialStream::pair().unwrap();
+        let (config, mut kept) = (config("adapter_baud = 9600\nvalue = 2"), Some(Port::new(near)));
+        let queueing_adapter = async {
+            let (mut command, mut delays_ms) = (String::new(), [3300, 1400].into_iter());
+            while let Ok(byte) = far.read_u8().await {
+                command.push(byte.into());
+                let answer = match &*command {
+                    "0M!" => "00002\r\n",
+                    "0D0!" => "0+0\r\n",
+                    "0D1!" => "0+1\r\n",
+                    _ => continue,
+                };
+                command.clear();
+                sleep(Duration::from_millis(delays_ms.next().unwrap_or(250))).await;
+                far.write_all(answer.as_bytes()).await.unwrap();
+            }
+        };
+        let first_level_mm = async {
+            for _ in 0..10 {
+                if let Ok(it) = measure(&config, &mut kept).await {
+                    return Some(it.level_mm);
+                }
+            }
+            None
+        };
+        tokio::select! {
+            level_mm = first_level_mm => assert_eq!(level_mm, Some(1)),
+            () = queueing_adapter => unreachable!(),
+        }
     }
 }
