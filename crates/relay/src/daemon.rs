@@ -248,10 +248,12 @@ async fn late_reaches<T: Send + 'static>(opener: &mut Opener<T>) -> Vec<T> {
 fn own_address(config: &Config, address: &str) -> io::Result<SocketAddr> {
     /// What Debian makes a machine's own name mean there, whatever it means to others.
     const THIS_MACHINE: Ipv4Addr = Ipv4Addr::new(127, 0, 1, 1);
+    if let Ok(literal) = address.parse() {
+        return Ok(literal);
+    }
     let found = AddressBook::open(&config.pin_dir).look_up(address)?;
-    let is_name = config.listen.is_none() && address.parse::<SocketAddr>().is_err();
     match found.iter().find(|it| it.ip() == THIS_MACHINE) {
-        Some(own) if is_name => Ok((Ipv4Addr::UNSPECIFIED, own.port()).into()),
+        Some(own) if config.listen.is_none() => Ok((Ipv4Addr::UNSPECIFIED, own.port()).into()),
         _ => found.first().copied().ok_or(io::ErrorKind::AddrNotAvailable.into()),
     }
 }

@@ -31,11 +31,8 @@ impl AddressBook {
         lock(&self.entries).get(host).cloned()
     }
 
-    /// What `host:port` means now, or else what it last meant. It may block for seconds.
+    /// What `name:port` means now, or else what it last meant. It may block for seconds.
     pub fn look_up(&self, host: &str) -> io::Result<Vec<SocketAddr>> {
-        if let Ok(address) = host.parse() {
-            return Ok(vec![address]);
-        }
         let found = host.to_socket_addrs().map(Vec::from_iter);
         found.inspect(|it| self.note(host, it)).or_else(|error| self.last(host).ok_or(error))
     }
