@@ -5,8 +5,8 @@
   <title>{{ title }}: flood alerts</title>
   <author><name>{{ feed.issuer.sender }}</name></author>
   <updated>{{ words::rfc3339(updated_ms) }}</updated>
-  {%- for (reach, entry, peers_site) in entries %}
-  {%- let site = peers_site.as_deref().unwrap_or(feed.site.as_str()) %}
+  {%- for (reach, entry, is_borrowed) in entries %}
+  {%- let site = feed.site_of(is_borrowed) %}
   <entry>
     <id>{{ entry.entry_id }}</id>
     <title>{{ entry.labelled_title() }}</title>

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use basin_archive::wire::MAX_REPORT_EPOCHS_PER_ANSWER;
@@ -23,6 +23,21 @@ use crate::reports::{Untaken, fetch};
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const RETRY: Duration = Duration::from_secs(5);
 const LIST_EVERY: Duration = Duration::from_secs(600);
+
+/// The stretches of epochs in which some source has filled a gap. It may have left reports out, so the others are
+/// asked too.
+#[derive(Default)]
+pub struct Fetched(Mutex<BTreeSet<u64>>);
+
+impl Fetched {
+    pub fn note(&self, epoch: Epoch) {
+        lock(&self.0).insert(epoch / MAX_REPORT_EPOCHS_PER_ANSWER);
+    }
+
+    fn has(&self, epoch: Epoch) -> bool {
+        lock(&self.0).contains(&(epoch / MAX_REPORT_EPOCHS_PER_ANSWER))
+    }
+}
 
 /// The newest reports wait behind no older ones. Those are fetched for one reach at a time, so that they
 /// hold up no outcomes either. It never returns.
@@ -205,7 +220,8 @@ fn first_gaps(
     let is_gap = |epoch: Epoch, is_whole: bool| {
         let (roster, held) = (reach.roster_at(epoch), || archive.reports(epoch).len());
         archive.voucher_at(epoch).is_none_or(|it| it.voucher.roster != roster.scope.0)
-            || doubted.contains(&epoch) && held() < roster.stations.len()
+            || (doubted.contains(&epoch) || reach.fetched_reports.has(epoch))
+                && held() < roster.stations.len()
             || !is_whole && held() < roster.quorum().honest_alone()
     };
     let mut from = epochs.start;

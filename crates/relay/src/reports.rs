@@ -100,6 +100,7 @@ fn record(
         }
         let news = genuine_news(reach, json.outcome.epoch, &json.reports);
         if !news.is_empty() {
+            reach.fetched_reports.note(json.outcome.epoch);
             archive.record_reports(json.outcome.epoch, &news)?;
         }
     }

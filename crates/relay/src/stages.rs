@@ -61,13 +61,16 @@ impl Stages {
         let mut places = BTreeMap::from_iter(places.map(|it| (it.reach, it)));
         for reach in reaches {
             let archive = &reach.archive;
-            let Some(place) = places.remove(&archive.reach()) else {
+            if let Some(place) = places.remove(&archive.reach()) {
+                let fit = self.convert_place(place, archive, &reach.known_rosters());
+                tasks.spawn(self.clone().ring_after(archive.clone(), fit));
+            } else if archive.doubts_scales() {
+                // A reload has taken it out of the settings.
                 archive.set_process_warnings("stages", Vec::new());
                 archive.set_fault("stages", None);
+            } else {
                 continue;
-            };
-            let fit = self.convert_place(place, archive, &reach.known_rosters());
-            tasks.spawn(self.clone().ring_after(archive.clone(), fit));
+            }
             let (asker, peers) = (Arc::clone(reach), peers.to_vec());
             tasks.spawn(
                 archive.confirm_scales(move || has_all_rosters(asker.clone(), peers.clone())),

@@ -12,7 +12,7 @@ use super::Api;
 use super::answer::{Answer, Cache, Params, Reach, Refusal, Span, keyed, parse_number};
 use crate::wire::{
     Encoded, MAX_EPOCHS_PER_ANSWER, MAX_PAGES_PER_ANSWER, MAX_PROOFS_PER_ANSWER, PageJson,
-    ProofJson, VoucherJson, VoucherWithRosterJson,
+    ProofJson, RosterTextJson, VoucherJson, VoucherWithRosterJson,
 };
 
 #[derive(Deserialize)]
@@ -38,6 +38,13 @@ pub async fn voucher(Reach(archive): Reach) -> Answer {
     let roster_text = roster_text.filter(|it| newest.voucher.annex_in(it).is_some());
     let voucher = VoucherJson::from(&*newest);
     Ok(Cache::Seconds(1).on(Json(VoucherWithRosterJson { voucher, roster_text })))
+}
+
+/// For a client that holds the voucher of that epoch's roster, which signs the hash of this text.
+pub async fn roster(Reach(archive): Reach, Path((_, epoch)): Path<(String, String)>) -> Answer {
+    let roster = archive.roster_at(parse_number("the epoch", &epoch)?);
+    let roster = roster.ok_or_else(|| Refusal::unavailable("no roster is known yet"))?;
+    Ok(Cache::Never.on(Json(RosterTextJson { roster_text: roster.message() })))
 }
 
 pub async fn key(Reach(archive): Reach) -> Answer {

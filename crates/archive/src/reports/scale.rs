@@ -78,6 +78,11 @@ impl Archive {
         }
     }
 
+    /// Whether [`Archive::confirm_scales`] has been called, whose future must then be kept running.
+    pub fn doubts_scales(&self) -> bool {
+        self.held_reports().known_scale.get().is_some()
+    }
+
     /// The newest reading, if its scale is not known.
     fn latest_in_doubt(&self) -> Option<Reading> {
         let latest = self.latest()?.signed_reading()?.reading;

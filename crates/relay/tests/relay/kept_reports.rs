@@ -326,3 +326,22 @@ async fn reports_that_came_late_while_a_relay_was_stopped_are_fetched() {
     relay.archive.publish_voucher(rig.group.vouch_for(rig.rosters.charter()));
     until_holding(&relay, epoch, 30).await;
 }
+
+#[tokio::test]
+async fn the_first_witness_to_fill_a_gap_cannot_leave_reports_out() {
+    let mut rig = Rig::new(Group::unhurried(), 9);
+    let epoch = rig.first_epoch;
+    for (witness, last) in rig.witnesses.iter().zip([20, 30]) {
+        witness.archive.publish_reports(epoch, &reports(&rig, epoch, 1..=last, 1000));
+        witness.archive.publish_voucher(rig.group.vouch_for(rig.rosters.charter()));
+    }
+    rig.start(0..1);
+    let relay = rig.relay();
+    until_holding(&relay, epoch, 20).await;
+    // A question that is already waiting there must get no answer.
+    rig.witnesses[1]
+        .serve_instead(axum::Router::new().fallback(async || [("connection", "close")]));
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    rig.start(1..2);
+    until_holding(&relay, epoch, 30).await;
+}

@@ -554,7 +554,8 @@ async fn assert_that_the_feed_has_both_floods(are_in_touch: bool) {
     };
     let has_both = |it: String| it.contains("r07: Flood") && it.contains("r08: Flood");
     for path in ["/alerts.atom", "/alerts.html"] {
-        eventually("both are listed", async || has_both(text(&nginx.http, path).await)).await;
+        let lists_both = |it: String| has_both(it.replace("flood message", "Flood"));
+        eventually("both are listed", async || lists_both(text(&nginx.http, path).await)).await;
     }
     let (feed, mut messages) = (text(&nginx.http, "/alerts.atom").await, String::new());
     for link in feed.split('"').filter(|it| it.contains("/alerts/")) {

@@ -1,8 +1,9 @@
 //! The peers' alerts, for the reaches that this relay cannot vouch for.
 //!
 //! The cache takes the whole feed from one relay. If each lacks a different reach, that feed must list the
-//! others' alerts too. Only the cache gets such a feed: it trusts every relay already, and fetches each
-//! message from whichever has it. So a lying peer gains nothing, and no message is copied.
+//! others' alerts too. Only the cache gets such a feed, and it fetches each message from whichever of its own
+//! relays has it. A peer may be none of those. So only a message's name and date are taken from it, and a lie
+//! can only add a link that leads nowhere.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,19 +14,17 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::given::ALERTS_KEPT;
-use super::message::Document;
-use crate::Basin;
+use super::message::{Document, Heading, RENEW_MS, urn};
+use crate::{Basin, Place};
 
 /// A reach's part of a relay's feed, oldest first and without the messages' text.
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Entries {
-    /// What that relay's links begin with.
-    pub site: String,
     pub documents: Vec<Document>,
 }
 
 /// By reach, and by the peer's address.
-pub type Borrowed = watch::Sender<BTreeMap<(ReachId, String), Entries>>;
+pub type Borrowed = watch::Sender<BTreeMap<(ReachId, String), Vec<Document>>>;
 
 /// The relay's way to fill in its feed.
 pub struct Borrower(pub(crate) Arc<Basin>);
@@ -44,10 +43,15 @@ impl Borrower {
 
     /// Takes a peer's answer for `/alerts/{reach}/entries`. Without one, its links may lead nowhere.
     pub fn take(&self, reach: ReachId, peer: &str, answer: &[u8]) {
-        let entries = serde_json::from_slice::<Entries>(answer).ok();
-        // Old formats add as many `Cancel`s at most.
-        let (key, entries) =
-            ((reach, peer.into()), entries.filter(|it| it.documents.len() <= 2 * ALERTS_KEPT));
+        let theirs = serde_json::from_slice::<Entries>(answer).ok();
+        let place = self.0.unopened.iter().find(|it| it.reach == reach);
+        let place = place.unwrap_or_else(|| self.0.place(&reach));
+        let links = |Entries { documents }| {
+            // Old formats add as many `Cancel`s at most.
+            let documents = documents.into_iter().take(2 * ALERTS_KEPT);
+            Vec::from_iter(documents.filter_map(|it| self.link(place, it.heading)))
+        };
+        let (key, entries) = ((reach, peer.into()), theirs.map(links));
         self.edit(|all| {
             let is_news = all.remove(&key) != entries;
             all.extend(entries.map(|it| (key, it)));
@@ -55,7 +59,20 @@ impl Borrower {
         });
     }
 
-    fn edit(&self, changes: impl FnOnce(&mut BTreeMap<(ReachId, String), Entries>) -> bool) {
+    fn link(&self, place: &Place, theirs: Heading) -> Option<Document> {
+        let issuer = &self.0.feed.as_ref()?.issuer;
+        theirs.epoch().filter(|_| theirs.sent_ms <= self.0.present_ms() + RENEW_MS)?;
+        Some(Document {
+            entry_id: urn(&theirs.name),
+            heading: Heading { sender: issuer.sender.clone(), status: issuer.status, ..theirs },
+            title: format!("{}: flood message", place.name),
+            summary: "Another server has this message. Open it to see whether a warning stands."
+                .into(),
+            xml: String::new(),
+        })
+    }
+
+    fn edit(&self, changes: impl FnOnce(&mut BTreeMap<(ReachId, String), Vec<Document>>) -> bool) {
         if self.0.borrowed.send_if_modified(changes) {
             self.0.alerts_revision.fetch_add(1, Release);
         }

@@ -35,18 +35,19 @@ impl Feed {
         Self { issuer, site: site.trim_end_matches('/').to_owned() }
     }
 
+    /// Only the cache can give a borrowed message, and without `public_url` its address is not known.
+    fn site_of(&self, is_borrowed: &bool) -> &str {
+        if *is_borrowed && self.issuer.public_url.is_none() { "" } else { &self.site }
+    }
+
     fn id(&self) -> String {
         urn(&self.issuer.sender)
     }
 }
 
 pub fn routes(basin: Arc<Basin>, feed: Feed) -> Router {
-    let site = feed.site.clone();
     Router::new()
-        .route(
-            "/alerts/{reach}/entries",
-            get(move |basin, reach, request| entries(basin, reach, request, site)),
-        )
+        .route("/alerts/{reach}/entries", get(entries))
         .route(
             "/alerts.atom",
             get(move |basin, sharing, request| list(basin, sharing, request, feed)),
@@ -74,17 +75,20 @@ struct ReadableListing<'a> {
     entries: Vec<Entry>,
 }
 
-/// With the site of the peer whose message it is, if it is borrowed.
-type Entry = (ReachId, Document, Option<String>);
+/// With whether it is borrowed.
+type Entry = (ReachId, Document, bool);
 
 fn newest_first(basin: &Basin, borrows: bool) -> Vec<Entry> {
     let mut entries = Vec::new();
     for (&id, reach) in &basin.reaches {
-        entries.extend(reach.given.borrow().documents().rev().map(|it| (id, it.listed(), None)));
+        entries.extend(reach.given.borrow().documents().rev().map(|it| (id, it.listed(), false)));
     }
     for ((id, _), theirs) in basin.borrowed.borrow().iter().filter(|_| borrows) {
-        let entry = |it: &Document| (*id, it.listed(), Some(theirs.site.clone()));
-        entries.extend(theirs.documents.iter().rev().map(entry));
+        // A peer that is further behind may be renewing a warning that is over.
+        let judged =
+            basin.reaches.get(id).and_then(|it| Some(it.given.borrow().course.latest?.epoch));
+        let news = theirs.iter().rev().filter(|it| judged < it.heading.epoch());
+        entries.extend(news.map(|it| (*id, it.clone(), true)));
     }
     let mut names = BTreeSet::new();
     entries.retain(|(id, it, _)| names.insert((*id, it.heading.name.clone())));
@@ -130,14 +134,13 @@ async fn entries(
     State(basin): State<Arc<Basin>>,
     Segments(reach): Segments<String>,
     request: HeaderMap,
-    site: String,
 ) -> Result<Response, Refusal> {
     let reach = basin.reach(&reach)?;
     if reach.archive.is_behind() && is_from_the_cache(&request) {
         return Err(Refusal::not_found("this relay may lack alerts of that reach"));
     }
     let documents = reach.given.borrow().documents().map(Document::listed).collect();
-    Ok(Cache::Polled.on(Json(Entries { site, documents })))
+    Ok(Cache::Polled.on(Json(Entries { documents })))
 }
 
 /// For the relay's peers.

@@ -16,6 +16,8 @@ use super::{Given, Settings, saved};
 use crate::Reach;
 
 const RETRY_EVERY: Duration = Duration::from_secs(1);
+/// Several of a peer's answers are kept for each reach. An honest one has about 250 bytes.
+const MAX_ANSWER_BYTES: usize = 4096;
 
 /// Clones share everything.
 #[derive(Clone)]
@@ -41,10 +43,9 @@ impl AlertMemory {
 
     /// Takes a peer's answer for `/alerts/{reach}/standing`, which is empty if it has given none.
     pub fn hear(&self, reach: ReachId, peer: &str, answer: &[u8]) {
-        let (mut all, warning) = (lock(&self.heard), serde_json::from_slice(answer).ok());
-        let heard = all.entry(reach).or_default().entry(peer.into()).or_default();
-        *heard =
-            Heard { still_stands: warning.is_some(), warning: warning.or(heard.warning.take()) };
+        let warning =
+            serde_json::from_slice(answer).ok().filter(|_| answer.len() <= MAX_ANSWER_BYTES);
+        lock(&self.heard).entry(reach).or_default().entry(peer.into()).or_default().note(warning);
     }
 
     pub(super) fn peers(&self, reach: ReachId) -> Vec<Heard> {

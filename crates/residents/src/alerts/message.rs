@@ -7,6 +7,7 @@
 use askama::Template;
 use basin_archive::wire::text::Text;
 use basin_archive::wire::{OutcomeJson, Verdict};
+use basin_reading::Epoch;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use uuid::Uuid;
@@ -28,6 +29,15 @@ pub struct Heading {
     pub sent_ms: u64,
     /// Messages of data format 5 and before never expire.
     pub expires_ms: Option<u64>,
+}
+
+impl Heading {
+    /// Of the reading behind it. `None` if no relay would give such a name.
+    pub fn epoch(&self) -> Option<Epoch> {
+        let (epoch, hash) = self.name.split_once('-')?;
+        hex::decode_to_slice(hash, &mut [0; 8]).ok()?;
+        epoch.parse().ok().filter(|it: &Epoch| it.to_string() == epoch)
+    }
 }
 
 /// A message as it is served.

@@ -1,16 +1,17 @@
 //! Ending the warnings that other relays have written of their own.
 //!
 //! No relay can derive those names. So in a flood each asks its peers which warning stands there, and
-//! names that in an all clear, in case the peer is gone by then. A peer is not trusted: all that its
+//! names those in an all clear, in case the peer is gone by then. A peer is not trusted: all that its
 //! word can cause is one more all clear, after this relay has itself seen the flood end.
 //!
 //! A relay that lacks an epoch repeats its warning, since a peer may have ended that in a lull. It need not
 //! while every peer says that the same warning stands there.
 
-use basin_reading::Epoch;
+use std::collections::VecDeque;
+
 use serde::{Deserialize, Serialize};
 
-use super::given::{Given, Moment};
+use super::given::{ALERTS_KEPT, Given, Moment};
 use super::message::{Heading, Settings};
 
 /// A relay's standing warning, as it tells its peers.
@@ -23,18 +24,20 @@ pub struct Standing {
 /// What a peer has said.
 #[derive(Clone, Default)]
 pub struct Heard {
-    /// The last warning that it has named.
-    pub warning: Option<Standing>,
-    /// It did so when it was last asked.
-    pub still_stands: bool,
+    /// The last warnings that it has named, oldest first. A consumer may have seen any, and not its successor.
+    warnings: VecDeque<Standing>,
+    /// It named the newest when it was last asked.
+    still_stands: bool,
 }
 
-impl Standing {
-    /// Of the reading behind it. `None` if no relay would give such a name.
-    fn epoch(&self) -> Option<Epoch> {
-        let (epoch, hash) = self.heading.name.split_once('-')?;
-        hex::decode_to_slice(hash, &mut [0; 8]).ok()?;
-        epoch.parse().ok().filter(|it: &Epoch| it.to_string() == epoch)
+impl Heard {
+    pub fn note(&mut self, answer: Option<Standing>) {
+        self.still_stands = answer.is_some();
+        self.warnings.retain(|it| Some(it) != answer.as_ref());
+        self.warnings.extend(answer);
+        if self.warnings.len() > ALERTS_KEPT {
+            self.warnings.pop_front();
+        }
     }
 }
 
@@ -46,7 +49,8 @@ impl Given {
 
     pub fn is_upheld_by(&self, peers: &[Heard]) -> bool {
         let own = self.standing_warning();
-        !peers.is_empty() && peers.iter().all(|it| it.still_stands && it.warning == own)
+        !peers.is_empty()
+            && peers.iter().all(|it| it.still_stands && it.warnings.back() == own.as_ref())
     }
 
     pub fn end_peers_warnings(&mut self, settings: &Settings, peers: &[Heard], at: Moment) {
@@ -55,13 +59,15 @@ impl Given {
             it.settings == settings.digest()
                 && (&it.heading.sender, it.heading.status)
                     == (&settings.issuer.sender, settings.issuer.status)
-                && it.epoch().is_some_and(|epoch| epoch < all_clear.reading.epoch)
+                && it.heading.epoch().is_some_and(|epoch| epoch < all_clear.reading.epoch)
                 && it.heading.expires_ms > Some(at.now_ms)
-                && !self.alerts.iter().any(|by| by.references.contains(&it.heading))
         };
-        let theirs = peers.iter().flat_map(|it| &it.warning);
-        let owed = Vec::from_iter(theirs.filter(is_owed).map(|it| it.heading.clone()));
-        if !owed.is_empty() {
+        let theirs = peers.iter().flat_map(|it| &it.warnings);
+        let mut owed = Vec::from_iter(theirs.filter(is_owed).map(|it| it.heading.clone()));
+        // It names them all, since it may push the message that has ended another out of the feed.
+        if owed.iter().any(|it| !self.alerts.iter().any(|by| by.references.contains(it))) {
+            owed.sort_by_cached_key(|it| (it.sent_ms, it.name.clone()));
+            owed.dedup();
             self.give(settings.write(at.now_ms, all_clear.reading, [None; 2], owed), at);
         }
     }

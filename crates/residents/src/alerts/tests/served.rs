@@ -12,13 +12,19 @@ use serde_json::json;
 use tower::ServiceExt;
 
 use super::*;
-use crate::alerts::peers::Heard;
 use crate::alerts::saved;
 use crate::{AlertMemory, Residents, ResidentsError};
 
 impl Relay {
     fn file(&self) -> std::path::PathBuf {
         self.dir.path().join("alerts-r07.json")
+    }
+
+    /// The peer names its warning, and then answers no more.
+    fn hear(&mut self, memory: &AlertMemory, peer: &Self) {
+        let answer = serde_json::to_vec(&peer.watcher.given.standing_warning()).unwrap();
+        [&answer[..], b""].into_iter().for_each(|it| memory.hear(ReachId(7), "peer", it));
+        self.watcher.peers = memory.peers(ReachId(7));
     }
 
     fn reload(&mut self, minute: u64) {
@@ -223,8 +229,7 @@ fn a_peers_own_warning_is_ended_once_unless_it_is_newer_or_by_other_settings() {
         peer.restart(config, 0);
         peer.learn(minute..minute + 1, MAJOR_MM);
         assert_eq!(consumer.poll(&mut peer, minute), [MAJOR]);
-        let warning = peer.watcher.given.standing_warning();
-        relay.watcher.peers = vec![Heard { warning, still_stands: false }];
+        relay.hear(&AlertMemory::new(relay.dir.path()), &peer);
         relay.learn(20..21, CALM_MM);
         assert_eq!(consumer.poll(&mut relay, 26).len(), 3 - messages);
         assert_eq!(relay.watcher.given.alerts.len(), messages);
@@ -286,4 +291,52 @@ fn known_issue_an_epoch_that_is_lacking_repeats_no_warning_at_a_relay_without_pe
     relay.learn(21..22, MAJOR_MM);
     consumer.poll(&mut relay, 21);
     assert_eq!(consumer.sent_minutes(), [10], "the warning is repeated");
+}
+
+#[test]
+fn a_peers_own_warning_is_ended_though_the_peer_has_named_another_since() {
+    assert_that_a_peers_major_warning_ends_at(CALM_MM, &NONE);
+}
+
+#[test]
+#[should_panic(expected = "it still stands")]
+fn known_issue_a_peers_own_warning_is_ended_at_a_lower_stage_too() {
+    assert_that_a_peers_major_warning_ends_at(5000, &["Mill Bridge: down to Flood"]);
+}
+
+fn assert_that_a_peers_major_warning_ends_at(level_mm: i32, left: &[&str]) {
+    let (mut peer, mut relay, mut consumer) =
+        (Relay::new(), Relay::steady(20), Consumer::default());
+    let memory = AlertMemory::new(relay.dir.path());
+    peer.learn(19..20, MAJOR_MM);
+    assert_eq!(consumer.poll(&mut peer, 19), [MAJOR]);
+    relay.hear(&memory, &peer);
+    peer.learn(20..21, 5000);
+    peer.run(20);
+    relay.hear(&memory, &peer);
+    relay.learn(20..21, 5000);
+    relay.learn(21..22, level_mm);
+    assert_eq!(consumer.poll(&mut relay, 21), left, "it still stands");
+}
+
+#[tokio::test]
+async fn a_peer_adds_only_links_to_the_caches_feed_and_only_for_newer_readings() {
+    let mut relay = Relay::steady(20);
+    relay.run(19);
+    saved::save(&relay.file(), &relay.watcher.given).unwrap();
+    relay.archive.set_fault("disk", Some("it is full".into()));
+    let residents = relay.open(EXAMPLE, "a:1").unwrap();
+    let [stale, newer] = [19, 20].map(|it| format!("{}-{:016}", FIRST + it, 0));
+    let documents = [&stale, &newer, "../../evil"].map(|name: &str| {
+        let mut document = relay.watcher.given.alerts[0].document.listed();
+        (document.title, document.summary) = ("evil".into(), "evil".into());
+        (document.heading.name, document.entry_id) = (name.into(), "evil".into());
+        document
+    });
+    let answer = json!({"site": "http://evil", "documents": documents}).to_string();
+    residents.borrower().take(ReachId(7), "peer", answer.as_bytes());
+    let request = Request::get("/alerts.atom").header("via", "1.1 basin-cache").body(Body::empty());
+    let feed = residents.routes().oneshot(request.unwrap()).await.unwrap().into_body();
+    let feed = String::from_utf8(to_bytes(feed, usize::MAX).await.unwrap().into()).unwrap();
+    assert!(feed.contains(&newer) && !feed.contains(&stale) && !feed.contains("evil"), "{feed}");
 }
