@@ -248,13 +248,18 @@ fn o5_a_move_that_waits_for_a_quorum_does_not_hold_up_a_dead_witnesss_replacemen
 }
 
 #[test]
-#[should_panic(expected = "the move is enacted")]
-fn known_issue_a_move_waits_for_right_clocks_beside_a_waiting_wire_version_too() {
-    let mut world = World::signing(Plan::of(5, 4));
-    slow_clock(&mut world);
-    world.run_epochs(6);
-    let steps = [move_of_b(&world), Change::WireVersion(99)].map(Step::from);
-    send(&mut world, steps.into());
-    world.run_epochs(12);
-    assert_eq!(world.generation(), 0, "the move is enacted");
+fn o5_a_move_waits_for_a_working_quorum_whatever_else_waits() {
+    let faults: [fn(&mut World); 2] = [slow_clock, |it| it.partition(&[A], &[C])];
+    for fault in faults {
+        let mut world = World::signing(Plan::of(5, 4));
+        fault(&mut world);
+        world.run_epochs(6);
+        let steps = [move_of_b(&world), Change::WireVersion(99)].map(Step::from);
+        send(&mut world, steps.into());
+        world.run_epochs(12);
+        assert_eq!(world.generation(), 0, "the move is enacted");
+        world.set_clock(A, 0);
+        world.heal_network();
+        assert!(world.run_until(2 * MINUTE_MS, |it| it.generation() == 1));
+    }
 }

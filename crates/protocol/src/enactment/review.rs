@@ -197,8 +197,10 @@ impl Review<'_> {
     /// A witness is out while it moves. One or two witnesses have none to spare, and move all the same.
     fn judge_quorum(&self, next: &Roster, mover: Option<NodeKey>) -> Result<(), Wait> {
         let others = next.witnesses.iter().filter(|it| Some(it.key) != mover);
+        let adds_one = next.witnesses.len() > self.rosters.newest().witnesses.len();
+        let counts = |word: &Ready| adds_one || word.whole_before != Ready::SPARES_NOBODY;
         let (ready, silent): (Vec<_>, Vec<_>) =
-            others.partition(|it| self.word_of(&it.key).is_some());
+            others.partition(|it| self.word_of(&it.key).is_some_and(counts));
         let is_a_quorum = ready.len() >= next.witness_quorum().settling();
         wait_unless(is_a_quorum || silent.is_empty(), || Wait::Witnesses(names(silent)))
     }

@@ -57,9 +57,9 @@ impl Fitness {
     /// A living witness may move or leave only if this one and the others that it hears are a working
     /// quorum without it. A reach of one or two has none to spare anyway.
     ///
-    /// One word serves all the `changes` that are in turn. So it is not withheld if another of them needs
-    /// it: that may be the very step that mends the quorum.
-    pub fn allows(&self, view: View, changes: &[Change]) -> bool {
+    /// One word serves all the `changes` that are in turn. So one that passes is enough: it may be the
+    /// very step that mends the quorum.
+    pub fn can_spare_any(&self, view: View, changes: &[Change]) -> bool {
         let roster = view.known.rosters.newest();
         let hears = |key: &NodeKey| view.known.clocks.hears(view.now, key);
         let can_do_without = |away: &NodeKey, seats: usize| {
@@ -68,16 +68,14 @@ impl Fitness {
             let needed = WitnessQuorum::of(seats).settling().min(others.count());
             !hears(away) || (heard >= needed && self.fault(view, roster).is_none())
         };
-        let verdict = |change: &Change| match change {
-            Change::RemoveWitness(it) => Some(can_do_without(it, roster.witnesses.len() - 1)),
+        changes.iter().any(|change| match change {
+            Change::RemoveWitness(it) => can_do_without(it, roster.witnesses.len() - 1),
             Change::Readdress { member, .. } => {
-                roster.witness_seat(member).map(|_| can_do_without(member, roster.witnesses.len()))
+                roster.witness_seat(member).is_some()
+                    && can_do_without(member, roster.witnesses.len())
             }
-            Change::AddWitness(newcomer) => hears(&newcomer.key).then_some(true),
-            Change::WireVersion(_) => Some(true),
-            _ => None,
-        };
-        changes.iter().filter_map(verdict).max().unwrap_or(true)
+            _ => false,
+        })
     }
 
     /// Links outlive a move, until any hiccup ends them. From the move's date a station dials only

@@ -68,7 +68,10 @@ impl Node {
             author: *me,
             roster: rosters.newest().scope,
             epoch: view.epoch(),
-            whole_before: self.observations.vouched_before,
+            whole_before: match self.health.fitness.can_spare_any(view, &changes_in_turn(view)) {
+                true => self.observations.vouched_before,
+                false => Ready::SPARES_NOBODY,
+            },
             wire_versions: (wire::VERSIONS.0, self.announcer.installed.unwrap_or(wire::VERSIONS.1)),
         };
         if let Some(signed) = self.announcer.announce(rosters, ready) {
@@ -87,7 +90,6 @@ impl Node {
                 can_vote(view)
                     && (hears_the_stations(view, roster) || are_stations_dark(view))
                     && !self.health.fitness.is_at_an_old_address(view, roster)
-                    && self.health.fitness.allows(view, &changes_in_turn(view))
             }
         };
         can_work && view.known.recovery.greeting.has_heard_witnesses(roster)

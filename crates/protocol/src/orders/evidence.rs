@@ -15,7 +15,7 @@ pub struct Ready {
     /// The hash of the newest roster that it knows.
     pub roster: Digest,
     pub epoch: Epoch,
-    /// It holds every outcome and page before this epoch (R4).
+    /// It holds every outcome and page before this epoch (R4). Or else [`Ready::SPARES_NOBODY`].
     pub whole_before: Epoch,
     /// The oldest and the newest wire version that it has a working program for (O11).
     pub wire_versions: (u8, u8),
@@ -23,6 +23,8 @@ pub struct Ready {
 
 impl Ready {
     const GOOD_EPOCHS: u64 = 3;
+    /// No reach has an epoch so early. A word with this counts for any step but a witness's move or removal.
+    pub const SPARES_NOBODY: Epoch = 1;
 
     /// Whether it counts at this time, for the step after this roster. Its author's clock may be a
     /// little ahead.
