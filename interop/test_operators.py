@@ -191,8 +191,7 @@ def test_reports_joins_what_each_relay_has_of_an_epoch(tmp_path: Path) -> None:
             wait_for("the reports of both stations", names_both)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits for the next page")
-def test_known_issue_a_new_witness_is_healthy_soon_after_a_recovery(tmp_path: Path) -> None:
+def test_a_new_witness_is_healthy_soon_after_a_recovery(tmp_path: Path) -> None:
     with small_basin(tmp_path, witnesses=4) as basin:
         basin.up()
         for name in "w1", "w2":
@@ -201,4 +200,5 @@ def test_known_issue_a_new_witness_is_healthy_soon_after_a_recovery(tmp_path: Pa
         basin.command("recover", "--out=w1,w2", "--in=w5,w6", "--yes")
         basin.reread_cluster()
         wait_for("a reading", lambda: basin.next_outcome()["status"] == "signed")
-        assert status_of(basin.url("/healthz", "w5")) == 200
+        wait_for("its health", lambda: status_of(basin.url("/healthz", "w5")) == 200)
+        assert status_of(basin.url("/v1/reaches/r01/pages/latest", "w5")) == 503

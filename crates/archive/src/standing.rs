@@ -5,6 +5,9 @@
 //! its newest reading is unaccounted for. It is healthy once it then holds all the history that it
 //! is to keep, unless it was told to copy none.
 //!
+//! A recovery leaves epochs that nobody knows, and only their page says which. Until that comes, a server
+//! waits for them only while it sees a few readings signed, and asks its peers for them all that time.
+//!
 //! A station or witness also waits for the outcome of the epoch in which it started. That epoch may have
 //! been signed already, and all whom the node has heard may have lost the reading together with it.
 //!
@@ -20,7 +23,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
-use basin_reading::{Epoch, ReachId};
+use basin_reading::{Epoch, Outcome, Page, ReachId};
 
 use crate::{Archive, lock, since_boot};
 
@@ -28,11 +31,17 @@ use crate::{Archive, lock, since_boot};
 const SLACK_MS: u64 = 1000;
 /// Alerts that lag send a cache elsewhere at once. After so long they make the relay unhealthy too.
 const ALERTS_GRACE: Duration = Duration::from_secs(10);
+/// Every server asks all its peers for the gaps among so many of the newest epochs, again and again.
+const SOUGHT_EPOCHS: u64 = 2 * Page::EPOCHS;
+/// An outcome that anybody holds is everywhere within 30 s, which are so many readings.
+const READINGS_TO_GIVE_UP: usize = 6;
 
 #[derive(Default)]
 pub(crate) struct Standing {
     was_current: AtomicBool,
     was_whole: AtomicBool,
+    /// The newest epoch that it held when it was first seen to be in touch and to lack history.
+    seeking_since: Mutex<Option<Epoch>>,
     /// Of a station or witness, by the boot clock.
     started_at: OnceLock<Duration>,
     faults: Mutex<BTreeMap<&'static str, String>>,
@@ -45,6 +54,7 @@ impl Standing {
     /// The server is healthy again once it is seen to hold all its history, as after a start.
     pub fn doubt_the_history(&self) {
         self.was_whole.store(false, Relaxed);
+        *lock(&self.seeking_since) = None;
     }
 }
 
@@ -134,7 +144,8 @@ impl Archive {
         }
         let is_whole = was_whole.load(Relaxed)
             || status.copies_no_history
-            || self.holds_all(self.first_kept()..self.first_not_due());
+            || self.holds_all(self.first_kept()..self.first_not_due())
+            || self.lacks_only_what_a_recovery_left();
         was_whole.fetch_or(is_whole, Relaxed);
         is_whole
             && !self.awaits_its_first_epoch()
@@ -142,6 +153,24 @@ impl Archive {
             && status.caught_up
             && !status.is_off_duty
             && self.fault().is_none()
+    }
+
+    fn lacks_only_what_a_recovery_left(&self) -> bool {
+        let Some(newest) = self.newest(0..=Epoch::MAX) else { return false };
+        let (since, end) =
+            (*lock(&self.standing().seeking_since).get_or_insert(newest), self.first_not_due());
+        let first_sought = end.saturating_sub(SOUGHT_EPOCHS);
+        let recovery_at = |epoch| self.roster_at(epoch).map_or(0, |it| it.recovery());
+        if recovery_at(first_sought) == recovery_at(end) {
+            return false;
+        }
+        let first_unpaged = self.newest_page().map_or(0, |it| it.page.last_epoch.saturating_add(1));
+        // These few are in memory.
+        let seen = (since.saturating_add(1)..=newest).rev().take(4 * READINGS_TO_GIVE_UP);
+        let mut readings =
+            seen.filter(|it| self.outcome(*it).and_then(Outcome::level_mm).is_some());
+        readings.nth(READINGS_TO_GIVE_UP - 1).is_some_and(|first| self.holds_all(first..end))
+            && self.holds_all(self.first_kept()..first_sought.max(first_unpaged))
     }
 
     /// Whether another server may well know of newer readings or alerts.

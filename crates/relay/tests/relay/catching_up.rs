@@ -470,3 +470,27 @@ async fn known_issue_an_emptied_witness_that_copies_nothing_is_not_healthy() {
         "healthy without its history"
     );
 }
+
+#[tokio::test]
+async fn after_a_recovery_a_server_gives_up_only_recent_epochs_and_only_after_six_readings() {
+    let rig = Rig::new(Group::unhurried(), 200);
+    let (group, now) = (&rig.group, rig.group.now());
+    for (has_recovered, outage, gives_up) in
+        [(true, 20, true), (true, 150, false), (false, 20, false)]
+    {
+        let node = Node::keyed(1, group, now - 200);
+        node.learn(&rig.rosters);
+        let mut next = basin_reading::Roster::clone(rig.rosters.newest());
+        (next.generation, next.from_epoch) = (1, now - 8);
+        next.annex.recovered =
+            has_recovered.then_some(basin_reading::Recovered { number: 1, common: 0 });
+        node.archive.publish_roster(next.into(), Some("amendment".into()));
+        node.record(&group.readings((now - 200..now - outage).chain([now - 1])));
+        node.catch_up();
+        for epoch in now..now + 6 {
+            assert!(node.archive.is_current() && !node.archive.is_healthy());
+            node.record(&[group.reading(epoch)]);
+        }
+        assert_eq!(node.archive.is_healthy(), gives_up);
+    }
+}
