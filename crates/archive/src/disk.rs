@@ -1,8 +1,14 @@
-//! How much room a disk has left. A reach that cannot be written stops, so this is warned of early.
+//! When a disk counts as hung, and how much room it has left.
+//!
+//! A reach that cannot be written stops, so a lack of room is warned of early.
 
 use std::path::Path;
+use std::time::Duration;
 
 use crate::metrics::Sample;
+
+/// Work on one reach's files that takes longer may hang, and other reaches wait for it no more.
+pub(crate) const HUNG_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DiskSpace {

@@ -8,6 +8,7 @@ use std::{fs, thread};
 
 use basin_reading::{Epoch, Outcome, Page};
 
+use crate::disk::HUNG_AFTER;
 use crate::store::files::summary_path;
 use crate::{Archive, lock};
 
@@ -33,8 +34,6 @@ pub(crate) enum ReadingBack {
 impl Archive {
     /// Whether the whole history has lately been scrubbed for this occasion. If not, that begins.
     pub fn is_read_back(&self, occasion: u64) -> bool {
-        /// One reach at a time, so that the disk keeps up with the epochs.
-        static TURN: Mutex<()> = Mutex::new(());
         let (mut state, archive) = (lock(self.reading_back()), self.clone());
         match *state {
             ReadingBack::UnderWay { .. } => return false,
@@ -47,10 +46,7 @@ impl Archive {
         }
         let since = Instant::now();
         let read = move || {
-            let (_turn, mut last) = (lock(&TURN), Some(Epoch::MAX));
-            while let Some(newest) = last.and_then(|last| archive.newest(0..=last)) {
-                last = archive.scrub(newest);
-            }
+            archive.scrub_all_in_turn();
             // If the archive was reopened meanwhile, these may have been other files.
             let mut state = lock(archive.reading_back());
             if *state == (ReadingBack::UnderWay { since }) {
@@ -61,6 +57,25 @@ impl Archive {
             *state = ReadingBack::UnderWay { since };
         }
         false
+    }
+
+    /// One reach at a time, so that the disk keeps up with the epochs. One that hangs loses its turn.
+    fn scrub_all_in_turn(&self) {
+        /// When the reach whose turn it is began its present segment.
+        static TURN: Mutex<Option<Instant>> = Mutex::new(None);
+        let (mut own, mut last) = (None, Some(Epoch::MAX));
+        while let Some(newest) = last.and_then(|last| self.newest(0..=last)) {
+            let mut turn = lock(&TURN);
+            if *turn == own || turn.is_none_or(|it| it.elapsed() > HUNG_AFTER) {
+                own = Some(*turn.insert(Instant::now()));
+                drop(turn);
+                last = self.scrub(newest);
+            } else {
+                drop(turn);
+                thread::sleep(HUNG_AFTER / 10);
+            }
+        }
+        lock(&TURN).take_if(|it| Some(*it) == own);
     }
 
     /// Reads one more segment, on a walk from the newest outcome back to the first, which then starts again.

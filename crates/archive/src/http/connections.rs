@@ -204,7 +204,7 @@ impl Connection {
             .max_buf_size(BUFFER_BYTES)
             .serve_connection(TokioIo::new(Watched(socket, self.progress.clone())), service);
         let (connection, subscription) =
-            self.progress.drive(Box::new(connection), &self.threads.bulk).await?;
+            self.progress.drive(Box::new(connection), &self.threads).await?;
         Some((connection.into_parts().io.into_inner().0, subscription))
     }
 
@@ -277,7 +277,7 @@ mod tests {
                 .1,
                 pacer: None,
                 places: Mutex::new(Places::new(limits)).into(),
-                threads: Threads::start(0).unwrap().0,
+                threads: Threads::start(0, limits).unwrap(),
                 progress: Progress::default(),
             };
             tokio::spawn(Arc::new(connection).serve(socket));

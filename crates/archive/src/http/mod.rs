@@ -15,6 +15,7 @@ mod places;
 mod present;
 mod progress;
 mod proofs;
+mod queues;
 mod reports;
 mod shared;
 mod stream;
@@ -41,11 +42,11 @@ pub use self::connections::listen;
 pub use self::deferring::is_from_the_cache;
 use self::memory::AnswerMemory;
 pub use self::origin::Origin;
+use self::queues::Queues;
 use self::shared::SharedAnswers;
 pub use self::shared::Sharing;
 pub use self::succession::ServerThread;
 pub use self::threads::{STACK_BYTES, runtime};
-use self::turns::Queues;
 pub use self::turns::in_parts;
 use crate::Archive;
 use crate::metrics::Sample;
@@ -137,6 +138,8 @@ struct Api {
     /// What each kind of work may keep busy. With none, the server starts no threads.
     cores: usize,
     queues: Queues,
+    /// Subscribers that are far behind take turns, so that however many they are, they use one core.
+    replays: Queues,
     memory: AnswerMemory,
     shared: SharedAnswers,
 }
@@ -172,7 +175,8 @@ impl Server {
             metrics: None,
             all_events: None,
             cores: 1,
-            queues: Queues::default(),
+            queues: Queues::new(1),
+            replays: Queues::new(1),
             shared: SharedAnswers::new(limits),
             memory: AnswerMemory::new(limits),
         };
@@ -209,7 +213,7 @@ impl Server {
 
     /// Lets each kind of work use so many cores, and not one.
     pub fn on_cores(mut self, cores: usize) -> Self {
-        self.api.cores = cores;
+        (self.api.cores, self.api.queues) = (cores, Queues::new(cores.max(1)));
         self
     }
 

@@ -6,22 +6,26 @@
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
-use std::task::{Context, Poll};
-use std::time::Duration;
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::response::Response;
-use futures_util::{pending, poll};
+use futures_util::{FutureExt, pending, poll};
 use http_body_util::BodyExt;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::Notify;
 use tokio::task::{JoinSet, yield_now};
 
 use super::memory::Share;
+use super::queues::Queue;
 use super::subscriber::Subscription;
+use super::threads::Threads;
 use crate::lock;
+
+/// A change of threads costs more than a part of an answer, so a turn on the pool makes several.
+const TURN_ASIDE: Duration = Duration::from_millis(1);
 
 /// How far a connection has got with its answer. Clones share it.
 #[derive(Clone, Default)]
@@ -30,8 +34,9 @@ pub struct Progress(Arc<Mutex<State>>);
 #[derive(Default)]
 struct State {
     /// Where the connection takes its turns, while its answer is for the bulk threads.
-    queue: Option<Arc<Semaphore>>,
+    queue: Option<Arc<Queue>>,
     awaits_first_turn: bool,
+    may_read_the_disk: bool,
     /// The HTTP library has been given all of the answer that it is to send.
     is_made: bool,
     /// A request has been read since the connection was last woken.
@@ -52,13 +57,21 @@ impl Progress {
     }
 
     /// Returns on a bulk thread. It needs no waking, since `drive` polls the connection there.
-    pub async fn move_to_bulk(&self, queue: Arc<Semaphore>) {
+    pub async fn move_to_bulk(&self, queue: Arc<Queue>, may_read_the_disk: bool) {
         {
             let mut state = lock(&self.0);
             (state.queue, state.awaits_first_turn, state.is_made) = (Some(queue), true, false);
+            state.may_read_the_disk = may_read_the_disk;
         }
         while lock(&self.0).awaits_first_turn {
             pending!();
+        }
+    }
+
+    /// Returns on a thread that may wait for the disk.
+    pub async fn move_aside(&self) {
+        if let Some(queue) = self.queue().filter(|_| !lock(&self.0).may_read_the_disk) {
+            self.move_to_bulk(queue, true).await;
         }
     }
 
@@ -91,7 +104,7 @@ impl Progress {
     }
 
     /// Runs the connection to its end, or else until it has sent the head of a stream.
-    pub async fn drive<C>(&self, mut connection: C, bulk: &Handle) -> Option<(C, Subscription)>
+    pub async fn drive<C>(&self, mut connection: C, threads: &Threads) -> Option<(C, Subscription)>
     where
         C: Future + Unpin + Send + 'static,
     {
@@ -103,7 +116,10 @@ impl Progress {
             if lock(&self.0).queue.is_some() {
                 // Dropping the set ends its task, so an evicted connection closes wherever it is.
                 let mut moved = JoinSet::new();
-                moved.spawn_on(self.clone().drive_in_turns(connection), bulk);
+                moved.spawn_on(
+                    self.clone().drive_in_turns(connection, threads.clone()),
+                    &threads.bulk,
+                );
                 connection = moved.join_next().await?.ok()??;
             } else if let Some(subscription) = self.take_begun_stream() {
                 return Some((connection, subscription));
@@ -118,29 +134,70 @@ impl Progress {
         if state.is_made { None } else { state.subscription.take() }
     }
 
-    fn queue(&self) -> Option<Arc<Semaphore>> {
+    fn queue(&self) -> Option<Arc<Queue>> {
         lock(&self.0).queue.clone()
     }
 
     /// No turn is held while the connection waits for its client, the witnesses or anything else.
-    async fn drive_in_turns<C: Future + Unpin>(self, mut connection: C) -> Option<C> {
+    async fn drive_in_turns<C>(self, mut connection: C, threads: Threads) -> Option<C>
+    where
+        C: Future + Unpin + Send + 'static,
+    {
+        let woken = Arc::new(Woken::default());
         while let Some(queue) = self.queue() {
-            let is_free = queue.available_permits() > 0;
-            let turn = queue.acquire().await;
-            if is_free {
-                // The rest of a crowd now joins this queue, and so leaves the runtime's.
-                yield_now().await;
-            }
-            lock(&self.0).awaits_first_turn = false;
-            if poll!(&mut connection).is_ready() {
-                return None;
-            }
-            drop(turn);
-            if self.queue().is_some() && !lock(&self.0).awaits_first_turn {
-                pending!();
+            let goes_aside = lock(&self.0).may_read_the_disk && !threads.are_the_callers();
+            let (progress, wakes, running) = (self.clone(), woken.clone(), threads.clone());
+            let turn = move || {
+                // A timer panics if it is polled after its runtime has stopped.
+                let _running = running;
+                progress.take_turn(
+                    connection,
+                    &wakes,
+                    if goes_aside { TURN_ASIDE } else { Duration::ZERO },
+                )
+            };
+            connection = match goes_aside {
+                true => queue.run_aside(turn).await??,
+                false => queue.run_here(turn).await?,
+            };
+            if self.is_within_an_answer() {
+                woken.0.notified().await;
             }
         }
         Some(connection)
+    }
+
+    /// Polls the connection once, and for so long again while it has more of the same answer. `None` at its end.
+    fn take_turn<C: Future + Unpin>(
+        &self,
+        mut connection: C,
+        woken: &Arc<Woken>,
+        length: Duration,
+    ) -> Option<C> {
+        let (waker, began) = (Waker::from(woken.clone()), Instant::now());
+        lock(&self.0).awaits_first_turn = false;
+        while connection.poll_unpin(&mut Context::from_waker(&waker)).is_pending() {
+            let may_go_on = began.elapsed() < length && self.is_within_an_answer();
+            if !may_go_on || woken.0.notified().now_or_never().is_none() {
+                return Some(connection);
+            }
+        }
+        None
+    }
+
+    fn is_within_an_answer(&self) -> bool {
+        let state = lock(&self.0);
+        state.queue.is_some() && !state.awaits_first_turn
+    }
+}
+
+/// Remembers that a connection wants another turn, even if it says so during one.
+#[derive(Default)]
+struct Woken(Notify);
+
+impl Wake for Woken {
+    fn wake(self: Arc<Self>) {
+        self.0.notify_one();
     }
 }
 

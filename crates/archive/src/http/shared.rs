@@ -23,6 +23,7 @@ use quick_cache::{OptionsBuilder, Weighter};
 
 use super::answer::Answer;
 use super::memory::{AnswerMemory, Reserved};
+use super::progress::Progress;
 use super::{Limits, Refusal};
 
 /// Room for every page and chart of 1,000 reaches.
@@ -114,6 +115,7 @@ impl SharedAnswers {
 pub struct Sharing {
     answers: SharedAnswers,
     takes_gzip: bool,
+    progress: Progress,
 }
 
 impl<S: Sync> FromRequestParts<S> for Sharing {
@@ -124,7 +126,8 @@ impl<S: Sync> FromRequestParts<S> for Sharing {
         let own = || SharedAnswers::new(Limits::LOCAL);
         let accepted = parts.headers.get(ACCEPT_ENCODING).and_then(|it| it.to_str().ok());
         let takes_gzip = accepted.is_some_and(lists_gzip);
-        Ok(Self { answers: parts.extensions.remove().unwrap_or_else(own), takes_gzip })
+        let progress = parts.extensions.get().cloned().unwrap_or_default();
+        Ok(Self { answers: parts.extensions.remove().unwrap_or_else(own), takes_gzip, progress })
     }
 }
 
@@ -150,7 +153,11 @@ impl Sharing {
         let (version, asked, kept) = (hasher.finish(), Instant::now(), &self.answers.kept);
         let is_fresh = |it: &Arc<Built>| it.version == version || it.begun > asked;
         let built = loop {
-            let built = kept.get_or_insert_async(name, self.answers.build(version, &build)).await?;
+            let build_aside = async {
+                self.progress.move_aside().await;
+                self.answers.build(version, &build).await
+            };
+            let built = kept.get_or_insert_async(name, build_aside).await?;
             if is_fresh(&built) {
                 break built;
             }

@@ -31,7 +31,7 @@ impl Server {
         mut successors: UnboundedReceiver<Self>,
     ) -> io::Result<()> {
         listener.set_nonblocking(true)?;
-        let (threads, _running) = Threads::start(self.api.cores)?;
+        let threads = Threads::start(self.api.cores, self.limits)?;
         let (mut api, offer) = self.into_offer();
         let (offer, offered) = watch::channel(offer);
         let mut work = FuturesUnordered::new();

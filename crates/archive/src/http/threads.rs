@@ -4,44 +4,55 @@
 //! They all have the same priority, since they share the archive's locks.
 
 use std::io;
+use std::sync::Arc;
 
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use super::Limits;
+
 /// A limit on the process's data counts whole stacks, and no handler nests deeply.
 pub const STACK_BYTES: usize = 512 * 1024;
+/// So many threads of each pool may hang on disks before other work waits, if memory allows.
+const MOST_SPARE_THREADS: usize = 64;
 
+/// They stop once the last clone is dropped.
 #[derive(Clone)]
 pub struct Threads {
     /// Reads all requests, and answers those that dams and relays wait for.
     pub prompt: Handle,
+    /// Sends events. Its pool reads old ones from the disk.
     pub streams: Handle,
-    /// Makes and sends all other answers. It may wait for the disk.
+    /// Makes and sends all other answers, on its pool if they may read the disk.
     pub bulk: Handle,
+    running: Arc<Running>,
 }
 
-/// Dropping this stops the threads.
-pub struct Running(Vec<Runtime>);
+struct Running(Vec<Runtime>);
 
 impl Threads {
     /// Each kind of work may keep so many cores busy. With none, all runs on the caller's runtime.
-    pub fn start(cores: usize) -> io::Result<(Self, Running)> {
+    pub fn start(cores: usize, limits: Limits) -> io::Result<Self> {
         let mut running = Running(Vec::new());
-        let mut start = |name, threads| {
+        let spare = (limits.memory_bytes / 64 / STACK_BYTES).min(MOST_SPARE_THREADS);
+        let mut start = |name, threads, pool: usize| {
             if cores == 0 {
                 return Ok(Handle::current());
             }
-            let runtime = runtime(name, threads).build()?;
+            let runtime = runtime(name, threads).max_blocking_threads(pool + spare).build()?;
             let handle = runtime.handle().clone();
             running.0.push(runtime);
             io::Result::Ok(handle)
         };
-        let threads = Self {
-            prompt: start("http-prompt", cores)?,
-            streams: start("http-streams", cores)?,
-            // One more than a route has turns, so that a crowd on one route leaves a thread free.
-            bulk: start("http-bulk", cores + 1)?,
-        };
-        Ok((threads, running))
+        Ok(Self {
+            prompt: start("http-prompt", cores, 1)?,
+            streams: start("http-streams", cores, 1)?,
+            bulk: start("http-bulk", cores, cores + 1)?,
+            running: running.into(),
+        })
+    }
+
+    pub fn are_the_callers(&self) -> bool {
+        self.running.0.is_empty()
     }
 }
 

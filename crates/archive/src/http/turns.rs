@@ -4,22 +4,20 @@
 //! is read. Every other request moves to the bulk threads. There each route has a queue of its own,
 //! so a crowd waits only for itself.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{MatchedPath, Query, Request, State};
 use axum::middleware::Next;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use tokio::sync::Semaphore;
 
 use super::answer::{Answer, Span};
 use super::progress::Progress;
 use super::shared::is_shared;
 use super::{Api, Origin};
-use crate::lock;
 
 const PROMPT_ROUTES: [&str; 6] = [
     "/v1/reaches/{reach}/latest",
@@ -36,10 +34,6 @@ const SMALL_ANSWER_BYTES: usize = 8 * 1024;
 /// What is set aside for an answer that comes in parts.
 const PART_BYTES: usize = 80 * 1024;
 
-/// The queues, by route and by whether the request is for a short span.
-#[derive(Default)]
-pub struct Queues(Mutex<BTreeMap<(String, bool), Arc<Semaphore>>>);
-
 pub async fn take_turns(State(api): State<Arc<Api>>, mut request: Request, next: Next) -> Answer {
     let route =
         request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str).to_owned();
@@ -53,11 +47,13 @@ pub async fn take_turns(State(api): State<Arc<Api>>, mut request: Request, next:
     let span = Query::<Span>::try_from_uri(request.uri()).ok().and_then(|it| it.epochs().ok());
     let is_short = span.is_some_and(|it| it.end() - it.start() < SHORT_SPAN_EPOCHS);
     let is_few_outcomes = is_short && route == "/v1/reaches/{reach}/epochs";
-    let first = || Semaphore::new(api.cores.max(1)).into();
-    let queue = lock(&api.queues.0).entry((route.into(), is_short)).or_insert_with(first).clone();
-    progress.move_to_bulk(queue).await;
+    let mut named = request.uri().path().split(['/', '.']).filter_map(|it| it.parse().ok());
+    let reach = named.find(|it| api.archives.contains_key(it));
+    let queue = api.queues.of((route.into(), is_short), reach);
+    progress.move_to_bulk(queue.clone(), !queue.gives_shared_answers.load(Relaxed)).await;
     request.extensions_mut().insert(api.shared.clone());
     let response = next.run(request).await;
+    queue.gives_shared_answers.store(is_shared(&response), Relaxed);
     let bytes = response.body().size_hint().exact().map_or(PART_BYTES, |it| it as usize);
     if !is_few_outcomes && bytes > SMALL_ANSWER_BYTES && !is_shared(&response) {
         progress.hold_until_sent(api.memory.share(bytes, origin, route)?);

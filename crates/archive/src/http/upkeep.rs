@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use axum::Json;
 use futures_util::future::join_all;
-use tokio::sync::Semaphore;
+use tokio::time::sleep;
 
-use super::answer::{Answer, Cache, Params, Reach, Refusal, Span};
+use super::answer::{Answer, Cache, Params, Reach, Span};
+use super::queues::{Kind, Queues};
 use crate::{Archive, DiskSpace, now_ms};
 
 /// At one segment a round, a year is scrubbed in about 30 hours.
@@ -14,6 +15,25 @@ const ROUND: Duration = Duration::from_secs(60);
 const PREPARE_AHEAD_MS: u64 = 3 * ROUND.as_millis() as u64;
 
 pub async fn run(archives: &[Archive]) {
+    let queues = &Queues::new(1);
+    let keep_up = |at: usize| async move {
+        let queue = queues.of(Kind::default(), Some(archives[at].reach()));
+        let in_turn = |work: fn(&Archive)| {
+            let archive = archives[at].clone();
+            queue.run_aside(move || work(&archive))
+        };
+        let share = ROUND / archives.len() as u32;
+        sleep(share * at as u32).await;
+        while in_turn(prepare).await.is_some() {
+            sleep(share).await;
+            in_turn(|it| _ = it.scrub_further()).await;
+            sleep(ROUND - share).await;
+        }
+    };
+    tokio::join!(watch_the_room(archives), join_all((0..archives.len()).map(keep_up)));
+}
+
+async fn watch_the_room(archives: &[Archive]) {
     let mut warning = None;
     while let Some(first) = archives.first() {
         let disk = aside(first, Archive::disk).await.flatten();
@@ -21,11 +41,7 @@ pub async fn run(archives: &[Archive]) {
         if let (None, Some(warning)) = (before, &warning) {
             tracing::warn!(free_bytes = disk.map(|it| it.free_bytes), "{warning}");
         }
-        for archive in archives {
-            aside(archive, prepare).await;
-            tokio::time::sleep(ROUND.div_f64(archives.len() as f64)).await;
-            aside(archive, Archive::scrub_further).await;
-        }
+        sleep(ROUND).await;
     }
 }
 
@@ -34,9 +50,9 @@ pub async fn save_spare_reports(archives: &[Archive]) {
     const EVERY: Duration = Duration::from_secs(1);
     let keep_saving = |at: usize| async move {
         let (archive, mut was_failing) = (&archives[at], false);
-        tokio::time::sleep(EVERY.mul_f64(at as f64 / archives.len() as f64)).await;
+        sleep(EVERY.mul_f64(at as f64 / archives.len() as f64)).await;
         while archive.has_spare_reports() {
-            tokio::time::sleep(EVERY).await;
+            sleep(EVERY).await;
             let failure = aside(archive, |it| it.renew_spare_reports().err()).await.flatten();
             if let (false, Some(error)) =
                 (std::mem::replace(&mut was_failing, failure.is_some()), failure)
@@ -69,15 +85,7 @@ fn prepare(archive: &Archive) {
 pub async fn holds(Reach(archive): Reach, Params(span): Params<Span>) -> Answer {
     /// More than any one file has.
     const MOST_EPOCHS: u64 = 5000;
-    /// The answer is short and the work is not, so a crowd gets one thread.
-    static TURNS: Semaphore = Semaphore::const_new(1);
     let epochs = span.epochs()?;
     let is_short = epochs.end().saturating_sub(*epochs.start()) < MOST_EPOCHS;
-    let turn = TURNS.acquire().await;
-    let read = move |it: &Archive| {
-        let _turn = turn;
-        is_short && it.can_read_all(epochs)
-    };
-    let is_held = aside(&archive, read).await;
-    Ok(Cache::Never.on(Json(is_held.ok_or_else(|| Refusal::unavailable("it is stopping"))?)))
+    Ok(Cache::Never.on(Json(is_short && archive.can_read_all(epochs))))
 }
