@@ -12,8 +12,6 @@ from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
-import pytest
-
 from support.basin import SmallBasin, small_basin
 from support.clock import Clock
 from support.system import BASIN, ROOT, free_port, get_json, lack, running, status_of, wait_for
