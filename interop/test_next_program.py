@@ -91,3 +91,28 @@ def test_a_founder_without_a_key_follows_witnesses_that_have_changed(tmp_path, m
             running(BASIN, "station", station),
         ):
             wait_for("the next program", station.with_name("started").exists)
+
+
+class Split(Exception):
+    """A reach's witnesses speak two wire formats."""
+
+
+@pytest.mark.xfail(strict=True, raises=Split, reason="each changes at the last of its own dates")
+def test_known_issue_witnesses_that_serve_different_reaches_change_together(tmp_path, monkeypatch):
+    version, program = next_program(tmp_path, monkeypatch)
+    program.write_text(NEXT.format(python=sys.executable, version=version, refused="nobody"))
+    with small_basin(tmp_path, reaches=2, witnesses=4, period_ms=2500) as basin:
+        config = basin.config_file("w4")
+        config.write_text(config.read_text().replace(', "../../charters/r02.toml"', ""))
+        first, last = (basin.config_file(it).with_name("started") for it in ("w1", "w4"))
+        basin.up()
+        witnesses = basin.pids(["w1", "w2", "w3", "w4"])
+        status = basin.url("/v1/reaches/r01/status", "w1")
+        try:
+            with running(BASIN, "set", basin.directory, f"--wire-version={version}", "--reach=r01"):
+                wait_for("the date", lambda: first.exists() or b"the order in r02" in get(status))
+                wait_for("the next program", last.exists)
+        finally:
+            kill_and_wait(witnesses)
+    if first.exists() != last.exists():
+        raise Split

@@ -83,5 +83,6 @@ fn o8_a_vacated_seat_is_dealt_nothing_and_never_awaited_until_a_swap_fills_it() 
     see_through(&mut world, MINUTE_MS);
     assert!(world.run_until(MINUTE_MS, |it| it.holds_share(11)));
     assert_eq!(world.seated()[2], 11);
+    assert!(world.run_until(MINUTE_MS, has_one_sharing_of_the_newest_roster));
     assert_none_missed(world);
 }

@@ -88,4 +88,5 @@ fn o7_no_station_erases_for_a_replaced_key_or_for_confirmations_that_no_record_h
     assert!(world.run_until(MINUTE_MS, |it| it.sharings().len() == 1));
     world.run_epochs(2);
     assert!((0..7).all(|id| !world.node(id).disk.has_share(oldest.id.slot)));
+    assert!(world.seated().into_iter().all(|id| world.holds_share(id)));
 }

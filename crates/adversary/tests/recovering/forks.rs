@@ -232,3 +232,23 @@ fn known_issue_a_node_leaves_a_branch_that_parted_over_eight_rosters_before_the_
     assert!(leaves_a_branch_that_parted(8));
     assert!(leaves_a_branch_that_parted(9), "it stays on its branch");
 }
+
+/// The dead branch has vacated a stolen station's seat. The signer is shown that the recovery undoes it.
+#[test]
+#[should_panic(expected = "the thief is seated again")]
+fn known_issue_a_recovery_keeps_the_evictions_of_both_branches() {
+    let mut world = signing();
+    let thief = world.node(LAST_STATION).member.key;
+    fork(&mut world, LAST_STATION, |world| {
+        let list = world.sign_list(vec![Change::Vacate(thief).into()], [].into(), MINUTE_MS);
+        world.hand_in(&Order::List(list));
+        world.run_epochs(8);
+        assert_eq!(world.roster().station_seat(&thief), None);
+    });
+    enact_rosters(&mut world, 2);
+    world.start(OF_THE_DEAD);
+    world.run_epochs(2);
+    world.run_recovery(&[]);
+    assert_signs(&mut world);
+    assert_eq!(world.roster().station_seat(&thief), None, "the thief is seated again");
+}

@@ -100,6 +100,17 @@ fn known_issue_the_epochs_that_were_open_at_a_recovery_get_their_outcomes() {
 }
 
 #[test]
+#[should_panic(expected = "epochs are lost")]
+fn known_issue_a_recovery_of_a_reach_that_signs_costs_no_epoch() {
+    let mut world = signing();
+    let first = world.epoch();
+    world.run_recovery(&[]);
+    let lost = (first..world.epoch()).filter(|it| world.level_mm(*it).is_none()).count();
+    assert!(lost <= 5, "{lost}");
+    assert_eq!(lost, 0, "epochs are lost");
+}
+
+#[test]
 #[should_panic(expected = "keeps 1 of the witnesses")]
 fn known_issue_a_reach_is_recovered_after_three_witnesses_identities_are_lost() {
     let (mut world, [a, b, c, _]) = (signing(), WITNESSES);

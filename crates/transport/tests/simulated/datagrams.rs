@@ -199,6 +199,23 @@ fn a_member_cannot_turn_its_connection_to_an_address_where_it_does_not_receive()
     assert!(only.len() < packet.len());
 }
 
+/// Somebody who sees both ends' packets delivers copies sooner, from an address of their own.
+#[test]
+#[should_panic(expected = "the packets are drawn away")]
+fn known_issue_copies_of_a_stations_packets_do_not_turn_its_connection() {
+    let (mut net, other) = (Net::connected(1, 1, LAN), address(9));
+    let packet = sealed(&mut net, STATION, b"");
+    for (_, challenge) in replies(&mut net, WITNESS, other, &packet) {
+        for (_, answer) in replies(&mut net, STATION, address(WITNESS), &challenge) {
+            replies(&mut net, WITNESS, other, &answer);
+        }
+    }
+    net.send(WITNESS, [STATION], b"proposal", Lane::Once);
+    net.nodes[WITNESS].transport.flush(net.now);
+    let (to, _) = net.nodes[WITNESS].transport.packets().remove(0);
+    assert_ne!(to, other, "the packets are drawn away");
+}
+
 #[test]
 fn a_change_of_address_costs_a_few_hundred_bytes() {
     for (is_new_ip, most_bytes) in [(false, 300), (true, 700)] {
