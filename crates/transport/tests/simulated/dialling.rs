@@ -8,7 +8,7 @@ use basin_protocol::Lane;
 use basin_reading::ReachId;
 use basin_transport::Versions;
 
-use crate::net::{LAN, Net, PERIOD, SLOW, address, identity, ms};
+use crate::net::{LAN, Links, Net, PERIOD, SLOW, address, identity, ms};
 
 /// A witness and a station behind NAT, and two witnesses.
 const PAIRS: [(usize, usize); 2] = [(1, 1), (2, 0)];
@@ -40,6 +40,19 @@ fn a_witness_is_found_at_whichever_of_its_names_addresses_works() {
         Arc::make_mut(&mut net.peers[0].member).peer = host;
         net.restart(2);
         assert!(net.can_talk_within([0, 2], ms(600)), "{order:?}");
+    }
+}
+
+/// The links do not vary, so the same witness always answers first.
+#[test]
+fn a_witness_is_found_though_another_answers_at_one_of_its_names_addresses() {
+    for (witness, order) in [(0, [0, 1]), (0, [1, 0]), (1, [0, 1]), (1, [1, 0])] {
+        let mut net = Net::new(2, 1, Links { one_way_us: (30_000, 30_001), ..SLOW });
+        let host = order.map(|it| address(it).to_string()).join(",");
+        Arc::make_mut(&mut net.peers[witness].member).peer = host;
+        net.restart(2);
+        net.run(ms(5000));
+        assert!(net.can_talk_within([witness, 2], ms(100)), "{witness} at {order:?}");
     }
 }
 
