@@ -161,11 +161,21 @@ def test_a_quick_liar_cannot_say_that_the_history_begins_later(
 
 
 @pytest.mark.parametrize(
-    ("caught_up", "roster_text", "owed"),
-    [(True, "\nrecovery 1 0", [3]), (False, "\nrecovery 1 0", [2]), (True, "", [2])],
+    ("caught_up", "roster_text", "refusal", "owed"),
+    [
+        (True, "\nrecovery 1 0", "no page is known yet", [3]),
+        (True, "\nrecovery 1 0", "the server is busy", [2]),
+        (False, "\nrecovery 1 0", "no page is known yet", [2]),
+        (True, "", "no page is known yet", [2]),
+    ],
 )
 def test_a_stream_goes_on_after_a_recovery(
-    connect: Connect, monkeypatch: pytest.MonkeyPatch, caught_up: bool, roster_text: str, owed: list
+    connect: Connect,
+    monkeypatch: pytest.MonkeyPatch,
+    caught_up: bool,
+    roster_text: str,
+    refusal: str,
+    owed: list,
 ) -> None:
     monkeypatch.setattr(basin_client.reach, "DISPUTE_S", 0)
     known = {"status": [{"caught_up": caught_up}], "roster": [{"generation": 1, "from_epoch": 3}]}
@@ -174,7 +184,12 @@ def test_a_stream_goes_on_after_a_recovery(
         "epochs": [marked(2, "unknown")] * 2 + [[reading(2, 1)]],
     }
     relay = saying(stream=[reading(3, 1)], **known)
-    assert first(1, connect(relay).stream(after=1)) == owed
+
+    def without_a_page(leaf: str) -> Iterator[bytes]:
+        refused = f"HTTP/1.0 503 Unavailable\r\n\r\n{json.dumps({'error': refusal})}"
+        return iter([refused.encode()]) if leaf == "latest" else relay(leaf)
+
+    assert first(1, connect(without_a_page).stream(after=1)) == owed
 
 
 def test_a_replayed_reading_starts_no_stream_in_the_past(connect: Connect) -> None:
@@ -214,6 +229,16 @@ def test_a_history_that_no_source_has_whole_is_an_error(connect: Connect, step: 
         connect(relay("unknown"), relay("missed")).history(*span)
     proving = relay("missed", pages=[page("missed")])
     assert list(connect(relay("unknown"), proving).history(*span).epoch) == [3]
+
+
+@pytest.mark.parametrize("vouchers", [[voucher()], []])
+def test_a_steps_first_unknown_epoch_stands_for_the_rest(connect: Connect, vouchers: list) -> None:
+    relay = saying(history=[f"epoch,time_ms,status\n2,{2 * PERIOD_MS},unknown"])
+    reach = connect(relay, saying(pages=[page("missed")], voucher=vouchers))
+    with pytest.raises(basin_client.Incomplete, match="epoch 3"):
+        reach.history("1970-01-01", "1970-01-02", 60)
+    if vouchers:
+        assert reach.history("1970-01-01", "1970-01-02", 3 * PERIOD_MS // 1000).empty
 
 
 def test_a_liar_cannot_fail_a_history_by_misdating_an_unknown_epoch(connect: Connect) -> None:

@@ -425,6 +425,12 @@ Each entry says what was fixed, and what is left.
 | [704](bug-704-one-reachs-write-ended-a-relay.md) | One reach's failed write ended a whole relay, or a witness that had left |
 | [705](bug-705-hung-disk-kept-a-node-from-stopping.md) | A hung disk kept a witness from stopping |
 | [706](bug-706-restored-reading-never-spread.md) | A restored reading under an undecided page never spread |
+| [880](bug-880-stepped-history-left-out-a-flood.md) | Python's stepped history left out a flood |
+| [881](bug-881-verify-passed-forged-cells.md) | `verify` passed forged cells, and refused genuine files |
+| [882](bug-882-hydrograph-without-the-flood.md) | The cache gave a hydrograph and a download without the flood |
+| [883](bug-883-overview-denied-a-flood.md) | The overview denied the flood of a reach that its relay could not open |
+| [884](bug-884-audit-part-refused-the-open-page.md) | `audit --part` failed an export of the last minutes |
+| [885](bug-885-failure-taken-for-no-page.md) | Python's stream took a failed request for "no page" |
 
 ## Bytes, CPU and scale
 

@@ -11,6 +11,8 @@ from .proofs import Voucher, check_missed, check_page, check_start, check_vouche
 from .source import Deadline, Source
 
 LAST_EPOCH = 2**63 - 1
+# How a server refuses `pages/latest` of a young reach. One that is busy has the same status.
+NO_PAGE = "no page is known yet"
 PAGES_BYTES = 80_000
 PROOFS_AT_ONCE = 64
 # A reach signs again within so many epochs of the date of its recovery.
@@ -49,10 +51,12 @@ class Absences:
             voucher, first = self._voucher_of(source, deadline), 0
             if not (voucher.was_recovered and source.json("status", deadline)["caught_up"]):
                 return range(0)
-            # A young reach has no page.
-            with contextlib.suppress(OSError):
+            try:
                 newest = source.json("pages/latest", deadline)
                 first = check_page(self._reach, self._key, newest).epochs.stop
+            except OSError as fault:
+                if NO_PAGE not in str(fault):
+                    raise
             # It refuses this while it is cut off.
             source.json("roster", deadline)
             return range(first, voucher.from_epoch + RESUMPTION_EPOCHS)

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pandas as pd
 
-from .absences import Absences
+from .absences import LAST_EPOCH, Absences
 from .asking import Sources, Unavailable
 from .live import Live
 from .reading import Outcome, Reading, Status, load_key, verify
@@ -118,12 +118,23 @@ class Reach:
         firsts = {it.time_ms // step_ms: it.epoch for it in readings[::-1] if it.time_ms in span_ms}
         absences = self._absences()
 
-        def matters(epoch: int, claimed_ms: int) -> bool:
-            ms = absences.tick_ms(epoch) or claimed_ms
+        def matters(epoch: int, ms: int) -> bool:
             return ms in span_ms and ms < due_ms and epoch < firsts.get(ms // step_ms, epoch + 1)
 
-        lacking = {epoch for it in unknowns for epoch, ms in it.items() if matters(epoch, ms)}
-        if (owed := absences.first_unproved(sorted(lacking), False)) is not None:
+        def lacking() -> Iterator[int]:
+            """A source marks only a step's first unknown epoch, and may lack the rest too."""
+            reached = 0
+            for epoch, claimed_ms in sorted({row for it in unknowns for row in it.items()}):
+                its_step = (absences.tick_ms(epoch) or claimed_ms) // step_ms
+                epoch, end = max(epoch, reached), LAST_EPOCH if step else epoch + 1
+                while epoch < end:
+                    ms = absences.tick_ms(epoch) or claimed_ms
+                    if epoch in held or ms // step_ms != its_step or not matters(epoch, ms):
+                        break
+                    yield epoch
+                    epoch = reached = max(epoch + 1, absences.first_epoch)
+
+        if (owed := absences.first_unproved(lacking(), False)) is not None:
             error = Incomplete(f"no source can show yet whether epoch {owed} has a reading")
             error.frame = frame
             raise error

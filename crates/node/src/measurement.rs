@@ -11,9 +11,12 @@ pub fn parse_level_mm(text: &str) -> Result<Option<i32>> {
     Ok(parse_optional_mm(text)?.filter(|it| !is_no_data_code(*it)))
 }
 
+pub fn has_value(text: &str) -> bool {
+    !NO_VALUE.iter().any(|it| it.eq_ignore_ascii_case(text))
+}
+
 pub(crate) fn parse_optional_mm(text: &str) -> Result<Option<i32>> {
-    let has_value = !NO_VALUE.iter().any(|it| it.eq_ignore_ascii_case(text));
-    has_value.then(|| parse_whole_mm(text)).transpose()
+    has_value(text).then(|| parse_whole_mm(text)).transpose()
 }
 
 /// For a level that no signature bears out, so that its spelling must leave no doubt.

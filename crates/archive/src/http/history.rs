@@ -5,7 +5,7 @@
 
 use std::fmt::{self, Write};
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -102,6 +102,14 @@ pub fn refusal_for_lack(archive: &Archive, epoch: Epoch, advice: &str) -> Respon
         "this relay lacks outcomes of that span, as at {time:.3}. Ask another, or {advice}, which marks them"
     ));
     with_gaps_if(true, refusal.into_response())
+}
+
+impl Archive {
+    /// The answer about these epochs, marked so that a cache asks another relay if one is overdue here.
+    pub fn noting_gaps(&self, epochs: RangeInclusive<Epoch>, answer: Response) -> Response {
+        let due = *epochs.start()..self.first_not_due().min(epochs.end().saturating_add(1));
+        with_gaps_if(newest_lacking(self, &due).is_some(), answer)
+    }
 }
 
 /// The newest of these epochs that may have a reading which the archive does not hold.

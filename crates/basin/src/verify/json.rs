@@ -13,7 +13,7 @@ use serde::de::{self, Deserialize, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde_json::{Deserializer, Map, Value, from_value};
 
 use super::Claim;
-use super::rows::{Claims, Parsed, parse_record};
+use super::rows::{Claims, Parsed, check_time, parse_record};
 
 /// About so much text is parsed in one job.
 const PIECE_BYTES: usize = 1 << 20;
@@ -144,6 +144,7 @@ fn parse(value: Value) -> Result<Option<Parsed>> {
 
 /// `None` for a dam's message that has no reading.
 fn claim(value: Value) -> Result<Option<Claim>> {
+    check_unsigned(&value)?;
     let (written, has_reports) = (signatures_in(&value), value["reports"].is_array());
     let claim = claim_of_its_kind(value)?;
     let readings = claim.iter().filter_map(Claim::reading).count();
@@ -156,6 +157,25 @@ fn claim(value: Value) -> Result<Option<Claim>> {
     };
     ensure!(is_whole, "it has signatures or reports where they cannot be checked");
     Ok(claim)
+}
+
+/// Fields that no signature covers, and that must agree with one that it does, wherever they stand.
+fn check_unsigned(value: &Value) -> Result<()> {
+    if let Some((time, time_ms)) = value.get("time").zip(value.get("time_ms")) {
+        check_time(time, time_ms)?;
+    }
+    if value.get("roster_text").is_some() {
+        let VoucherWithRosterJson { voucher, roster_text, .. } =
+            from_value(value.clone()).context("`roster_text` is not in a whole voucher")?;
+        let signed = SignedVoucher::from(voucher);
+        let is_its_own = roster_text.is_none_or(|it| signed.voucher.annex_in(&it).is_some());
+        ensure!(is_its_own, "`roster_text` is not the roster that the voucher names");
+    }
+    match value {
+        Value::Array(items) => items.iter().try_for_each(check_unsigned),
+        Value::Object(fields) => fields.values().try_for_each(check_unsigned),
+        _ => Ok(()),
+    }
 }
 
 fn signatures_in(value: &Value) -> usize {
@@ -186,11 +206,8 @@ fn claim_of_its_kind(mut value: Value) -> Result<Option<Claim>> {
     } else if has("reports") {
         Claim::Reports(from_value(value)?)
     } else if has("charter") {
-        let VoucherWithRosterJson { voucher, roster_text, .. } = from_value(value)?;
-        let signed = SignedVoucher::from(voucher);
-        let is_its_own = roster_text.is_none_or(|it| signed.voucher.annex_in(&it).is_some());
-        ensure!(is_its_own, "`roster_text` is not the roster that the voucher names");
-        Claim::Voucher(Box::new(signed))
+        let VoucherWithRosterJson { voucher, .. } = from_value(value)?;
+        Claim::Voucher(Box::new(voucher.into()))
     } else if !has("status") && (has("alarm") || has("online_at_ms")) {
         return Ok(None);
     } else {
@@ -290,6 +307,25 @@ mod tests {
         for separator in [",", ",\n  ", "]\n["] {
             assert_eq!(read_with(separator, |it| format!("[{it}]")), (COUNT, String::new()));
         }
+    }
+
+    #[test]
+    fn a_time_and_a_rosters_text_are_checked_wherever_they_stand() {
+        let passes = |it: &Value| read(it.to_string().as_bytes(), &mut drop).is_ok();
+        let (signature, zeros) = (format!("{}==", "A".repeat(86)), "0".repeat(64));
+        let reports = serde_json::json!({
+            "reach": "r01", "epoch": 1, "time_ms": 5000, "time": "1970-01-01T00:00:05Z",
+            "status": "missed", "reports": [],
+            "voucher": {
+                "reach": "r01", "generation": 1, "from_epoch": 1, "period_ms": 5000, "phase_ms": 0,
+                "charter": zeros, "roster": zeros, "stations": [], "witnesses": [],
+                "signature": signature,
+            },
+        });
+        let [mut misdated, mut with_a_roster] = [reports.clone(), reports.clone()];
+        misdated["time"] = "1970-01-02T00:00:05Z".into();
+        with_a_roster["voucher"]["roster_text"] = "datum other".into();
+        assert_eq!([&reports, &misdated, &with_a_roster].map(passes), [true, false, false]);
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! `basin verify`: checks saved readings, pages and reports, with no network.
 
 mod chunks;
+mod decimals;
 mod json;
 mod rows;
 

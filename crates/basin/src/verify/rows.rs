@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use basin_archive::dates::{When, could_be_shown_as};
-use basin_node::measurement::{last_place, whole_number};
+use basin_node::measurement::{has_value, last_place, whole_number};
 use basin_node::table::{self, keyword};
 use basin_reading::{Scale, Signature};
 use basin_relay::in_order::InOrder;
@@ -13,8 +13,8 @@ use basin_relay::wire::text::Text;
 use basin_relay::wire::{OutcomeJson, ReportJson, ReportsJson, Verdict};
 use serde_json::{Map, Value};
 
-use super::Claim;
 use super::chunks::read_rows;
+use super::{Claim, decimals};
 use crate::show;
 use crate::system::note;
 
@@ -22,6 +22,7 @@ use crate::system::note;
 const CHUNK_BYTES: usize = 1 << 19;
 const CHECKED_COLUMNS: &str = "reach epoch time_ms time status level_mm signature bound_mm station \
     reading_mm reading_signature reading_status voucher scale";
+const NUMBERS: [&str; 6] = ["epoch", "time_ms", "level_mm", "bound_mm", "reading_mm", "scale"];
 const NO_HEADER: &str =
     "it is not JSON, and no row from line 1 on is a header with `epoch` and `signature`";
 
@@ -67,8 +68,18 @@ impl<F: FnMut(Claim)> Claims<F> {
     }
 }
 
-/// A row that a data frame has saved as JSON, where a `time` may have become Unix milliseconds.
 pub fn parse_record(fields: Map<String, Value>) -> Result<Parsed> {
+    row_of(fields)?.parse()
+}
+
+/// Of a `time` that was added to JSON which is no row.
+pub fn check_time(time: &Value, time_ms: &Value) -> Result<()> {
+    let fields = [("time", time), ("time_ms", time_ms)].map(|(name, it)| (name.into(), it.clone()));
+    row_of(Map::from_iter(fields))?.time_ms().map(drop)
+}
+
+/// A row that a data frame has saved as JSON, where a `time` may have become Unix milliseconds.
+fn row_of(fields: Map<String, Value>) -> Result<Row> {
     let cell = |(name, value): (String, Value)| {
         let text = match (value.as_u64().filter(|_| name == "time"), value) {
             (Some(ms), _) => show::time(ms),
@@ -79,7 +90,7 @@ pub fn parse_record(fields: Map<String, Value>) -> Result<Parsed> {
     };
     let (columns, cells): (Vec<_>, _) = fields.into_iter().map(cell).unzip();
     check_columns(&columns)?;
-    Row { columns: columns.into(), cells }.parse()
+    Ok(Row { columns: columns.into(), cells })
 }
 
 /// Another reader might take the second of two columns.
@@ -147,22 +158,32 @@ fn each_row(input: &mut dyn BufRead, mut take: impl FnMut(Parsed) -> Result<()>)
             );
         }
         let lines = text.lines().count() - 1;
-        chunks.start(move || parse_chunk(&text, lines_before)).map_or(Ok(()), &mut take_chunk)?;
+        let has_semicolons = header.matches(';').count() > header.matches(',').count();
+        let parse = move || parse_chunk(&text, lines_before, has_semicolons);
+        chunks.start(parse).map_or(Ok(()), &mut take_chunk)?;
         lines_before += lines;
     }
 }
 
 /// Each row comes with its line in the file.
-fn parse_chunk(text: &str, lines_before: usize) -> Result<Vec<(usize, Result<Parsed>)>> {
+fn parse_chunk(
+    text: &str,
+    lines_before: usize,
+    has_semicolons: bool,
+) -> Result<Vec<(usize, Result<Parsed>)>> {
     let (columns, rows) = table::read(text, is_header).map_err(|_| anyhow!(NO_HEADER))?;
     check_columns(&columns)?;
+    let mut rows = Vec::from_iter(rows);
+    let cells = rows.iter_mut().flatten().flat_map(|row| row.cells.iter_mut().zip(&columns));
+    let numbers = cells.filter(|(_, column)| NUMBERS.contains(&column.as_str()));
+    decimals::use_points(numbers.map(|(cell, _)| cell).collect(), has_semicolons);
     let columns = Arc::<[String]>::from(columns);
     let parse = |cells| Row { columns: columns.clone(), cells }.parse();
     let numbered = |row: Result<table::Row, table::BadRow>| match row {
         Ok(row) => (lines_before + row.line, parse(row.cells)),
         Err(bad) => (lines_before + bad.line, Err(anyhow!(bad.cause))),
     };
-    Ok(rows.map(numbered).collect())
+    Ok(rows.into_iter().map(numbered).collect())
 }
 
 pub enum Parsed {
@@ -191,8 +212,7 @@ impl Row {
     /// `None` for a column that is absent or empty.
     fn text(&self, column: &str) -> Option<&str> {
         let cell = self.cells.get(self.columns.iter().position(|it| it == column)?)?;
-        let is_empty = ["", "na", "nan", "null"].iter().any(|it| cell.eq_ignore_ascii_case(it));
-        (!is_empty).then_some(cell)
+        has_value(cell).then_some(cell)
     }
 
     fn needed(&self, column: &str) -> Result<&str> {
@@ -219,7 +239,10 @@ impl Row {
     fn time_ms(&self) -> Result<u64> {
         let in_utc = |it: &str| it.parse::<When>().or_else(|_| format!("{it}Z").parse());
         let (written_ms, text) = (self.number::<u64>("time_ms")?, self.needed("time_ms")?);
-        let is_a_spreadsheets = |it: &str| in_utc(it).is_err() && could_be_shown_as(written_ms, it);
+        let is_a_spreadsheets = |it: &str| {
+            let restores = last_place(text) > 1.0 && in_utc(it).is_ok();
+            !restores && could_be_shown_as(written_ms, it)
+        };
         let time = self.text("time").filter(|it| !is_a_spreadsheets(it)).map(in_utc);
         let time = time.transpose().map_err(|it| anyhow!("`time` {it}"))?;
         let Some(shown_ms) = time.map(|it| *it.span_ms().start()) else {
@@ -247,7 +270,9 @@ impl Row {
         // The Python client's frames hold only readings, and have no such column.
         let has_status = self.columns.iter().any(|it| it == "status");
         let status = if has_status { self.needed("status")? } else { "signed" };
-        ensure!(self.text("reading_mm").is_none(), "it has `reading_mm`, but no `station`");
+        for column in ["reading_mm", "reading_signature", "reading_status"] {
+            ensure!(self.text(column).is_none(), "it has `{column}`, but no `station`");
+        }
         self.with_verdict(match keyword(status).as_str() {
             "signed" => Verdict::Signed {
                 level_mm: self.number("level_mm")?,
@@ -255,6 +280,9 @@ impl Row {
             },
             _ if self.text("level_mm").is_some() => {
                 bail!("it has a level, but is not marked signed")
+            }
+            _ if self.text("signature").is_some() => {
+                bail!("it has a signature, but is not marked signed")
             }
             "missed" => Verdict::Missed,
             "unknown" => Verdict::Unknown,
@@ -265,6 +293,8 @@ impl Row {
     /// An epoch's first row has the reading's signature, and a roster's first row the voucher.
     fn add_report(&self, listed: &mut Option<Box<ReportsJson>>) -> Result<()> {
         let earlier = listed.as_ref().and_then(|it| it.outcome.signed_reading());
+        let has_its_own = self.text("reading_signature").is_some();
+        let earlier = earlier.filter(|_| !has_its_own);
         let signature =
             || earlier.map_or_else(|| self.signature("reading_signature"), |it| Ok(it.signature));
         let outcome = self.with_verdict(match self.optional("reading_mm")? {
@@ -273,17 +303,28 @@ impl Row {
                     signature().context("the rows must stay whole, and in their order")?;
                 Verdict::Signed { level_mm, signature }
             }
+            None if has_its_own => bail!("it has `reading_signature`, but no `reading_mm`"),
             None => match self.text("reading_status") {
                 Some("missed") => Verdict::Missed,
                 Some("unknown") | None => Verdict::Unknown,
                 Some(other) => bail!("`reading_status` is {other:?}, but it has no `reading_mm`"),
             },
         })?;
+        for column in ["reading_status", "status"] {
+            let truth = outcome.verdict.status();
+            let is_true = self.text(column).is_none_or(|it| keyword(it) == truth);
+            ensure!(is_true, "`{column}` is not {truth:?}, as the rest of the row shows");
+        }
         let voucher = self.text("voucher").map(serde_json::from_str).transpose();
         let voucher = voucher.context("`voucher` is malformed")?;
-        let first = || Box::new(ReportsJson { outcome, reports: Vec::new(), voucher });
+        let first = || Box::new(ReportsJson { outcome, reports: Vec::new(), voucher: None });
         let listed = listed.get_or_insert_with(first);
         ensure!(listed.outcome == outcome, "its reading differs from that of the row before");
+        if voucher.is_some() {
+            let is_the_same = listed.voucher.is_none() || listed.voucher == voucher;
+            ensure!(is_the_same, "its voucher differs from that of a row before");
+            listed.voucher = voucher;
+        }
         listed.reports.push(ReportJson {
             scale: Scale { from_epoch: self.optional("scale")?.unwrap_or(0) },
             station: self.needed("station")?.trim_start_matches('\'').into(),
@@ -330,6 +371,51 @@ mod tests {
     }
 
     #[test]
+    fn a_number_is_what_the_files_reader_would_show() {
+        for (separator, cells, shown) in [
+            (";", ["990,000", "3000,000"], [990, 3000]),
+            (";", ["3,000", "3000"], [3, 3000]),
+            (";", ["3.000", "1.200,0"], [3000, 1200]),
+            (";", ["990.000", "3000.000"], [990, 3000]),
+            ("\t", ["3,000", "3000,0"], [3, 3000]),
+            (",", ["\"3,000\"", "990"], [3000, 990]),
+        ] {
+            let [one, other] = cells.map(|it| row().replace(',', separator).replace("9999", it));
+            let file = format!("{}\n{one}\n{other}\n", HEADER.replace(',', separator));
+            let mut levels = Vec::new();
+            let mut take = |it: Claim| levels.extend(it.reading().map(|it| it.reading.level_mm));
+            read(&mut file.as_bytes(), &mut take).unwrap();
+            assert_eq!(levels, shown, "{cells:?}");
+        }
+    }
+
+    #[test]
+    fn the_later_rows_of_an_epochs_reports_are_checked_too() {
+        let (signature, zeros) = (format!("{}==", "A".repeat(86)), "0".repeat(64));
+        let voucher = |generation: u64| {
+            let json = serde_json::json!({
+                "reach": "r01", "generation": generation, "from_epoch": 1, "period_ms": 5000,
+                "phase_ms": 0, "charter": zeros, "roster": zeros, "stations": [], "witnesses": [],
+                "signature": signature,
+            });
+            format!("\"{}\"", json.to_string().replace('"', "\"\""))
+        };
+        let header =
+            format!("{HEADER},station,reading_mm,reading_signature,reading_status,voucher");
+        let first = format!("{},a,7,{signature},signed,{}", row(), voucher(1));
+        for (cells, is_true) in [
+            ("#N/A,signed,#N/A".into(), true),
+            (format!("{signature},signed,{}", voucher(1)), true),
+            (format!("B{},signed,", &signature[1..]), false),
+            (format!(",signed,{}", voucher(2)), false),
+            (",missed,".into(), false),
+        ] {
+            let claims = claims_in(&format!("{header}\n{first}\n{},b,7,{cells}\n", row()));
+            assert_eq!(claims.is_ok(), is_true, "{cells}: {claims:?}");
+        }
+    }
+
+    #[test]
     fn titles_quoted_headers_and_a_spreadsheets_true_dates_are_taken() {
         let file = format!("{HEADER}\n{}\n", row());
         let url = format!(
@@ -344,6 +430,8 @@ mod tests {
         for (time, is_true) in [
             ("01/02/1970 13:00:05", true),
             ("2.1.70 13:00", true),
+            ("1970-01-02 13:00", true),
+            ("1970-01-02 13:01", false),
             ("1/2/1970 1:00:05 PM", true),
             ("1/2/1970 1:00:05 AM", false),
             ("01/03/1970 13:00:05", false),

@@ -4,6 +4,7 @@ use basin_archive::Limits;
 use basin_archive::dates::timestamp;
 use basin_archive::wire::OutcomeJson;
 use basin_reading::{Epoch, Outcome, Schedule};
+use basin_residents::{AlertMemory, Config, Residents};
 use serde_json::Value;
 
 use crate::behind::answer_to_a_try;
@@ -136,6 +137,27 @@ async fn a_relay_that_is_still_copying_sends_the_cache_on_for_what_it_lacks() {
     ] {
         let answer = answer_to_a_try(&node.member.http, &format!("/v1/{path}"), demand).await;
         assert_eq!(&answer[9..12], status, "{path}");
+    }
+}
+
+#[tokio::test]
+async fn a_hydrograph_or_a_download_with_gaps_sends_the_cache_on() {
+    let (group, dir) = (Group::unhurried(), tempfile::tempdir().unwrap());
+    let (first, now, settings) = (group.now() - 9, group.now(), dir.path().join("residents.toml"));
+    let mut node = Node::keyed(1, &group, first);
+    node.record(&group.readings(first..=now - 4));
+    node.record(&group.readings(now - 2..=now));
+    node.catch_up();
+    std::fs::write(&settings, "title = 'a'").unwrap();
+    let config = Config::load(&settings, &[node.archive.reach()]).unwrap();
+    let (http, archives) = (node.member.http.clone(), vec![node.archive.clone()]);
+    let residents = Residents::new(config, &http, &AlertMemory::new(dir.path()), archives);
+    node.serve_with(Limits::node(32), |it| it.for_relay().routes(residents.routes()));
+    for status in ["403", "200"] {
+        for path in ["/reaches/r07/history/5d", "/reaches/r07/csv/5d"] {
+            assert_eq!(&answer_to_a_try(&http, path, "yes").await[9..12], status, "{path}");
+        }
+        node.record(&[group.reading(now - 3)]);
     }
 }
 

@@ -185,6 +185,14 @@ fn no_page_can_be_dropped_unless_a_part_is_asked_for_and_then_the_report_says_so
     let report = verdict_as(Extent::Part, headless).unwrap();
     assert!(!report.is_from_the_start);
     assert!(report.to_string().contains("begins at epoch 359000073. THE REACH'S EARLIER HISTORY"));
+    let open_page = verdict_as(Extent::Part, &lines[PAGES[2] + 1..]).unwrap();
+    assert!(open_page.covered.is_empty() && open_page.to_string().contains("HAS NO PAGE"));
+    let stripped = Vec::from_iter(
+        (0..lines.len()).filter(|it| !PAGES.contains(it)).map(|it| lines[it].clone()),
+    );
+    for unproved in [&stripped[..], &[]] {
+        assert!(matches!(verdict_as(Extent::Part, unproved), Err(AuditError::NoPage)));
+    }
     for pageless in [&lines[..PAGES[0]], &[]] {
         assert!(matches!(verdict_on(pageless), Err(AuditError::NoPage)));
     }

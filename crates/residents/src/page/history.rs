@@ -71,7 +71,9 @@ pub async fn thinned(
 ) -> Result<Response, Refusal> {
     let (archive, span_ms) = (&basin.reach(&reach)?.archive, span_named(&span)?.ms);
     let (name, version) = (format!("{} {span}", archive.reach()), version(archive));
-    sharing.answer(&name, version, || Ok(Cache::Polled.on(Json(history(archive, span_ms))))).await
+    let build = || Ok(Cache::Polled.on(Json(history(archive, span_ms))));
+    let answer = sharing.answer(&name, version, build).await?;
+    Ok(archive.noting_gaps(recent_epochs(archive, span_ms), answer))
 }
 
 /// Changes whenever the outcomes of the recent epochs do.
@@ -132,18 +134,23 @@ pub async fn csv(
     State(basin): State<Arc<Basin>>,
     Segments((reach, span)): Segments<(String, String)>,
 ) -> Result<Response, Refusal> {
-    let archive = basin.reach(&reach)?.archive.clone();
-    let epochs = recent_epochs(&archive, span_named(&span)?.ms);
-    let rows = chunks(epochs, CSV_ROWS_A_CHUNK).map(move |chunk| {
-        let outcomes = chunk.clone().zip(archive.outcomes(chunk));
-        outcomes.map(|(epoch, outcome)| csv_row(archive.json(epoch, outcome))).collect()
-    });
+    let archive = &basin.reach(&reach)?.archive;
+    let epochs = recent_epochs(archive, span_named(&span)?.ms);
+    let rows = csv_rows(archive.clone(), epochs.clone());
     let heading = String::from("reach,epoch,time_ms,time,status,level_mm,signature\n");
     let headers = [
         (CONTENT_TYPE, "text/csv".to_owned()),
         (CONTENT_DISPOSITION, format!("attachment; filename=\"{reach}-{span}.csv\"")),
     ];
-    Ok(Cache::Never.on((headers, in_parts([heading].into_iter().chain(rows)))))
+    let answer = Cache::Never.on((headers, in_parts([heading].into_iter().chain(rows))));
+    Ok(archive.noting_gaps(epochs, answer))
+}
+
+fn csv_rows(archive: Archive, epochs: RangeInclusive<Epoch>) -> impl Iterator<Item = String> {
+    chunks(epochs, CSV_ROWS_A_CHUNK).map(move |chunk| {
+        let outcomes = chunk.clone().zip(archive.outcomes(chunk));
+        outcomes.map(|(epoch, outcome)| csv_row(archive.json(epoch, outcome))).collect()
+    })
 }
 
 fn csv_row(OutcomeJson { reach, epoch, time_ms, verdict, .. }: OutcomeJson) -> String {
