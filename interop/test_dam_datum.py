@@ -65,8 +65,13 @@ def test_an_upgraded_dam_asks_for_the_datum_of_its_saved_voucher(
 def test_no_reading_waits_for_a_voucher_that_would_name_no_datum(tmp_path: Path) -> None:
     """Servers of data format 8 give no roster's text, and name a roster before its date."""
     with (
-        ScriptedSource([Witness(generation=1) for _ in range(4)]) as source,
+        ScriptedSource([Witness() for _ in range(4)]) as source,
         run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address]) as dam,
     ):
         source.send(reading(epoch_now() + 1, 3000))
-        dam.wait_until(level_mm=3000)
+        taken = dam.wait_until(level_mm=3000).epoch
+        for witness in source.witnesses:
+            witness.generation = 1
+        wait_for("its epoch", lambda: epoch_now() >= taken)
+        source.send(reading(epoch_now() + 1, 4000))
+        dam.wait_until(level_mm=4000)
