@@ -10,9 +10,8 @@ use std::{fs, thread};
 use anyhow::{Context, Result, bail, ensure};
 use basin_node::config::read_toml;
 use basin_node::config::text::node_key;
-use basin_node::keys::{add_kept_rosters, load_identity, pin_path, was_listed};
+use basin_node::keys::{pin_path, was_listed};
 use basin_node::{Application, CharterFile, Charters, StationConfig, WitnessConfig};
-use basin_protocol::identity::wiping_the_stack;
 use basin_protocol::roster::Rosters;
 use basin_reading::{Member, NodeKey};
 use basin_relay::client::Client;
@@ -88,26 +87,7 @@ async fn apply_for_charter(file: &Path) -> Result<CharterFile> {
     }
 }
 
-/// Two processes with one identity can stop a reach. No roster has an applicant's name yet, so only
-/// this shows that its identity is a member's.
-fn check_identity(name: &str, charters: &[PathBuf], identity: &Path) -> Result<()> {
-    let Ok(key) = wiping_the_stack(|| load_identity(identity).map(|it| it.key())) else {
-        return Ok(());
-    };
-    for mut rosters in Charters::sound(charters).unwrap_or_default() {
-        let pin = pin_path(identity, rosters.charter().reach);
-        add_kept_rosters(&mut rosters, &pin);
-        if let Some((_, other)) = rosters.last_listing(&key).filter(|(_, it)| it.name != name) {
-            bail!("{} is the identity of {}, not of {name}", identity.display(), other.name);
-        }
-    }
-    Ok(())
-}
-
 fn keep_applying(file: PathBuf, charters: Vec<PathBuf>, identity: PathBuf) -> Result<()> {
-    if let Ok(Applicant { application, .. }) = read_toml(&file) {
-        check_identity(&application.entry.name, &charters, &identity)?;
-    }
     let apply = async move {
         let (client, mut tries) = (Client::new(REQUEST_TIMEOUT), Tries::default());
         loop {

@@ -229,9 +229,10 @@ fn a_newcomer_does_not_start_on_a_members_identity() {
         "cp w1.key site/identity.key; timeout 30 {} witness site/config.toml",
         env!("CARGO_BIN_EXE_basin")
     );
-    assert!(
-        String::from_utf8(rig.shell(&start).stderr).unwrap().contains("identity of w1, not of w2")
-    );
+    for start in [start.clone(), format!("rm site/config.application && {start}")] {
+        let said = String::from_utf8(rig.shell(&start).stderr).unwrap();
+        assert!(said.contains("identity of w1, not of w2"), "{said}");
+    }
 }
 
 #[test]

@@ -16,7 +16,7 @@ pub(super) fn check(home: Home, own: &NodeKey, rosters: &Rosters) -> Result<()> 
         return home.check_is_writable();
     };
     ensure!(
-        listed.name == name || rosters.newest().members().all(|it| it.name != name),
+        listed.name == name,
         "{} is the identity of {}, not of {name}",
         identity.display(),
         listed.name
