@@ -93,6 +93,21 @@ async fn a_relay_that_cannot_write_steps_back_and_fills_the_disk_that_it_gets_ne
 }
 
 #[tokio::test]
+async fn a_relay_whose_pins_vanish_pins_its_key_again_and_takes_the_next_roster() {
+    let mut rig = Rig::new(Group::unhurried(), 0);
+    let relay = current_relay(&mut rig).await;
+    let (dir, settings) = (rig.config.pin_dir.clone(), rig.rosters.charter().settings);
+    std::fs::rename(&dir, dir.with_extension("gone")).unwrap();
+    rig.amend(rig.first_epoch, Change::Settings(settings));
+    rig.witnesses.iter().for_each(|it| it.learn(&rig.rosters));
+    let generation = || relay.archive.roster_in_force().map(|it| it.generation);
+    eventually("it has the roster", async || generation() == Some(1)).await;
+    let [pinned, before] = [dir.clone(), dir.with_extension("gone")]
+        .map(|it| std::fs::read(it.join("r07.pem")).unwrap());
+    assert_eq!(pinned, before);
+}
+
+#[tokio::test]
 async fn a_relay_whose_alerts_have_stopped_sends_the_cache_on() {
     let mut rig = Rig::new(Group::unhurried(), 0);
     let relay = current_relay(&mut rig).await;
