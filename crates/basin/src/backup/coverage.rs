@@ -20,6 +20,8 @@ pub enum Lack {
     Page(Epoch),
     #[error("it lacks readings among epochs {0} to {1}")]
     Readings(Epoch, Epoch),
+    #[error("it ends long before epoch {0}, which another witness has")]
+    End(Epoch),
 }
 
 #[derive(Default)]
@@ -63,6 +65,19 @@ impl Coverage {
         self.newest_epoch = self.newest_epoch.max(first_unpaged.unwrap_or(0));
     }
 
+    /// Whether a working reach would have had further pages by this epoch.
+    pub fn ends_long_before(&self, epoch: Epoch) -> bool {
+        let end = self.paged.map_or(self.newest_epoch, |it| it.0);
+        epoch.saturating_sub(end) >= MOST_UNPAGED_EPOCHS
+    }
+
+    /// Another witness has a page with this epoch.
+    pub fn compare_with(&mut self, paged_elsewhere: Epoch) {
+        if self.ends_long_before(paged_elsewhere.saturating_add(1)) {
+            self.first_lack.get_or_insert(Lack::End(paged_elsewhere));
+        }
+    }
+
     /// The witness has seen that it holds every outcome of a reach that has no page yet.
     pub fn trust_its_start(&mut self) {
         self.is_from_the_start = true;
@@ -82,8 +97,7 @@ impl Coverage {
         self.close_pages_before(Epoch::MAX);
         self.first_lack.or(match self.paged {
             None => (!self.is_from_the_start).then_some(Lack::AnyPage),
-            Some((end, _)) => (self.newest_epoch.saturating_sub(end) >= MOST_UNPAGED_EPOCHS)
-                .then_some(Lack::Page(end)),
+            Some((end, _)) => self.ends_long_before(self.newest_epoch).then_some(Lack::Page(end)),
         })
     }
 }

@@ -6,18 +6,20 @@
 
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 use std::{fmt, fs};
 
 use anyhow::{Context, Result, bail, ensure};
 use basin_archive::Archive;
 use basin_archive::snapshot::{outcomes_on_disk, pages_on_disk};
-use basin_node::keys::{load_first_epoch, load_pin, pin_path, save_pin};
+use basin_node::keys::{add_kept_rosters, load_first_epoch, load_pin, pin_path, save_pin};
 use basin_node::{Charters, Home, WitnessConfig};
 use basin_protocol::consensus::Settled;
 use basin_protocol::log;
 use basin_protocol::roster::Rosters;
 use basin_protocol::statement::{Digest, decode};
 use basin_reading::{Epoch, GroupKey, Outcome, ReachId, Reading, Schedule, SignedReading};
+use basin_relay::client::Client;
 use basin_relay::wire::text::Text;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -25,11 +27,13 @@ use serde::{Deserialize, Serialize};
 use super::coverage::Coverage;
 use super::file::{Reader, Record, Writer};
 use crate::show;
+use crate::source::newest_page;
 use crate::system::{block_on, note, now_ms, run_program, say};
 use crate::upkeep::Programs;
 
 /// So many of the newest epochs may still lack an outcome.
 const OPEN_EPOCHS: u64 = 8;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Reach {
@@ -44,16 +48,22 @@ pub fn make(config: &Path, output: &Path) -> Result<()> {
     let (home, mut writer, mut tallies) = (config.home(), Writer::create(output)?, Vec::new());
     let mut lost = Vec::new();
     let check = |_: &Path, rosters| home.check_charter(&rosters).map(|()| rosters);
-    for rosters in charters.open_new(&config.charters, check) {
+    for mut rosters in charters.open_new(&config.charters, check) {
         let (id, charter) = (rosters.charter().reach, rosters.charter().scope);
-        let (key, dir) = (load_pin(&pin_path(home.identity, id))?, home.archive_dir(id));
+        let pin = pin_path(home.identity, id);
+        let (key, dir) = (load_pin(&pin)?, home.archive_dir(id));
         let Some(key) = key.filter(|_| dir.exists()) else {
-            lost.extend(key.map(|_| format!("{id} has a key, but there is no {}", dir.display())));
-            note(format_args!("{id}: no history yet"));
+            if key.is_some() {
+                lost.push(format!("{id} has a key, but there is no {}", dir.display()));
+            } else if dir.exists() && outcomes_on_disk(&dir, id)?.next().is_some() {
+                lost.push(format!("{id} has a history, but there is no {}", pin.display()));
+            } else {
+                note(format_args!("{id}: no history yet"));
+            }
             continue;
         };
         let reach = Reach { id, schedule: rosters.schedule(), charter, key: key.to_bytes() };
-        let first_epoch = load_first_epoch(&pin_path(home.identity, id));
+        let (first_epoch, now) = (load_first_epoch(&pin), reach.schedule.epoch_at(now_ms()));
         // It is read first, since the backup must reach the newest page that it names.
         let proof = home.proof_of_key(id).map(Record::ProofOfKey);
         let mut tally = copy(reach, first_epoch, &dir, &mut writer)?;
@@ -61,17 +71,37 @@ pub fn make(config: &Path, output: &Path) -> Result<()> {
             tally.count(&proof);
             writer.add(&proof)?;
         }
+        if tally.coverage.ends_long_before(now) {
+            add_kept_rosters(&mut rosters, &pin);
+            match newest_paged_epoch(&rosters, &key)? {
+                Some(epoch) => tally.coverage.compare_with(epoch.min(now)),
+                None => note(format_args!(
+                    "warning: {id}: the history ends early, and no witness shows whether there is more"
+                )),
+            }
+        }
         tallies.push(tally);
     }
     charters.require_one()?;
-    ensure!(!tallies.is_empty(), "{} has no history to back up", home.name);
-    writer.finish()?;
-    tallies.iter().for_each(note);
     let faults =
         Vec::from_iter(charters.faults.into_iter().map(|(_, why)| why).chain(lost)).join("\n");
+    ensure!(!tallies.is_empty(), "{} has no history to back up. {faults}", home.name);
+    writer.finish()?;
+    tallies.iter().for_each(note);
     ensure!(faults.is_empty(), "{} is written, but lacks a reach: {faults}", output.display());
     require_whole(tallies).with_context(|| format!("{} is written", output.display()))?;
     say(format_args!("Wrote {}. It holds no secret.", output.display()))
+}
+
+/// A history that ends early may be all that there is, so only the other witnesses can show a lack.
+fn newest_paged_epoch(rosters: &Rosters, key: &GroupKey) -> Result<Option<Epoch>> {
+    let servers = Vec::from_iter(rosters.newest().witnesses.iter().map(|it| it.http.as_str()));
+    block_on(async {
+        let client = Client::new(REQUEST_TIMEOUT);
+        Ok(newest_page(&client, rosters.charter().reach, key, &servers)
+            .await
+            .map(|it| it.last_epoch))
+    })
 }
 
 fn require_whole(tallies: Vec<Tally>) -> Result<()> {
