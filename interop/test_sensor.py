@@ -372,17 +372,15 @@ def test_known_issue_a_frozen_gauge_without_a_counter_gives_no_level(station_fil
             assert not soon(lines, "1000 mm")
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the same bytes are a true 3,076 mm in the order that is set"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the same bytes are a true 3,076 mm")
 def test_known_issue_a_wrong_byte_order_gives_no_level(gauge, station_file):
     gauge.registers = [int.from_bytes((1036).to_bytes(2), "little")]
     with samples(station_file(gauge.sensor())) as lines:
-        assert next(lines) != "3076 mm"
+        assert not soon(lines, "3076 mm")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it runs as the station's user")
 def test_known_issue_a_gauges_command_cannot_read_the_stations_secrets(station_file):
     sensor = script("echo $(head -c1 identity.key | wc -c) $(date +%s)")
-    with samples(station_file(sensor), every_ms=60_000) as lines:
-        assert next(lines) == "0 mm"
+    with samples(station_file(sensor)) as lines:
+        assert not soon(lines, "1000 mm")

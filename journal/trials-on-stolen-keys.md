@@ -87,5 +87,12 @@ A made-up share signs nothing and erases nothing, so no client gets a wrong answ
 
 - **A page that nobody shows.** Every honest holder of its record is lost or away during the survey. That looks like a page that was never settled, and pages must go on.
 - **A node that has missed both the new key and the removals.** It is shown a recovery by the only authority and witnesses that it knows, as it would be after a true loss.
-- **A bound without the witnesses' word.** `basin verify` has only a file, which is the same whether or not that roster has ended. A dam's only source can also stop passing answers on, until the dam's time has loosened by a period or two, which takes hours.
-  It would take the group key's word that a roster was still in force, **in a new wire format,** since a reading's text must not change.
+- **A bound in a file.** `basin verify` has only the file, which is the same whether or not that roster has ended. It would take the group key's word that a roster was still in force, **in a new wire format,** since a reading's text must not change.
+- **A bound at a dam that hears under two honest witnesses.** Its only source can stop passing answers on, for the hours until the dam's time has loosened. With one witness's key it can go on for good, since that answer and one true one keep the time.
+  **This is a choice.** To count by the highest generation, or to demand three recent answers that name the voucher's, would mend it. Neither was built: one lying witness that answers first could then take every dam's bound away.
+
+## Since a second reading
+
+A model that had not written these arguments found three overstated. One was the dam's bound, above.
+The two cases of a dam's time are choices as well, since the rules tried do mend them, at the prices given.
+And the signer could refuse two branches unless the operator names one. That needs no new wire format, and was not built. The operator, who must already confirm the rosters that are undone, would still have to tell which branch is forged.

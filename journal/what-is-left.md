@@ -27,22 +27,25 @@ Each test is expected to fail, and its name begins with `known_issue_` and the w
 | A founder votes though it has forgotten | A reinstall without its pinned key, in the first six minutes | Part forced, part wire: [trial](trials-on-stolen-keys.md#a-reinstalled-founder-votes-as-a-late-one) | `a_founder_that_is_reinstalled` |
 | Two keys | Two lying witnesses and a cut, at the founding | Wire: [trial](trials-on-stolen-keys.md#two-keys-at-a-founding) | `two_of_four_witnesses_give_a_new_reach` |
 | A station gives a second share | Three keys of witnesses that it knows, and no relay | Forced: [case 4](limits-checked.md) | `former_witnesses_get_no_share` |
-| A dam takes an old level at its start | Two former witnesses' keys, and no honest source | Wire: [trial](trials-on-stolen-keys.md#a-dam-starts-and-hears-only-a-thief-of-two-former-witnesses-keys) | `a_dam_that_has_only_ever_heard` |
-| A running dam does | Three lying witnesses | Wire: [trial](trials-on-stolen-keys.md#three-witnesses-slow-a-running-dams-time) | `three_witnesses_that_slow` |
-| A false bound | 15 keys of an old roster, and no witness's word | Wire: [argument](trials-on-stolen-keys.md#what-the-three-fixes-leave) | `an_old_voucher` |
+| A dam takes an old level at its start | Two former witnesses' keys, and no honest source | Choice, or wire: [trial](trials-on-stolen-keys.md#a-dam-starts-and-hears-only-a-thief-of-two-former-witnesses-keys) | `a_dam_that_has_only_ever_heard` |
+| A running dam does | Three lying witnesses | Choice, or wire: [trial](trials-on-stolen-keys.md#three-witnesses-slow-a-running-dams-time) | `three_witnesses_that_slow` |
+| A false bound | 15 keys of an old roster, and under two honest witnesses' answers | Choice at a dam, wire for a file: [argument](trials-on-stolen-keys.md#what-the-three-fixes-leave) | `an_old_voucher` |
 | Made-up shares, which never sign | Three lying witnesses | Choice: [trial](trials-on-stolen-keys.md#three-lying-witnesses-make-up-shares) | `lying_witnesses_cannot_make_up` |
 
 ## Recovery, and the operator's word
 
 | Case | What it takes | Why it stays | Test |
 |---|---|---|---|
-| A forged branch is picked | Three witnesses' keys, since the last erasure that all confirmed | Wire, in part: [trial](trials-on-stolen-keys.md#a-forged-branch-in-a-recoverys-evidence) | `a_forged_branch` |
+| A forged branch is picked | Three witnesses' keys, since the last erasure that all confirmed | Choice, or wire in part: [trial](trials-on-stolen-keys.md#a-forged-branch-in-a-recoverys-evidence), [an option not built](trials-on-stolen-keys.md#since-a-second-reading) | `a_forged_branch` |
 | A false recovery | A replaced key and two witnesses' keys, at a node that missed both changes | Forced: [argument](trials-on-stolen-keys.md#what-the-three-fixes-leave) | `a_stolen_key` |
 | Two pages | No holder of the first one's record answers the survey | Forced: [argument](trials-on-stolen-keys.md#what-the-three-fixes-leave) | `a_recovery_signs_no_second_page` |
 | An old secret stays | A fork that is never recovered | Choice: [trial](trials-on-stolen-keys.md#a-fork-that-is-never-recovered-keeps-an-old-secret) | `an_erasure_reaches_a_dead_branch` |
 | Two readings, or erased shares | Two witnesses that are called lost still run, and a third lies | Forced: [case 11](limits-checked.md) | `witnesses_that_are_called_lost` |
 | The key is stolen | 14 liars, and two disks that were wrongly called guarded | Forced: [case 11](limits-checked.md) | `two_disks` |
 | Old shares stay, or the key is lost | One silent station, or an honest one in `without` beside 14 liars | Wire, with verifiable encryption: [bug 44](bug-44-old-shares-stay.md) | `old_shares_are_erased`, `the_key_outlives_a_retirement` |
+| An eviction is undone | A recovery from a fork | No fix was tried. The signer is shown it, and can order it again | `a_recovery_keeps_the_evictions` |
+| `/healthz` is 200 without history | An emptied witness that may copy nothing | Choice: [argument](monitors-left-as-they-are.md) | `an_emptied_witness_that_copies_nothing` |
+| `fleet` calls a spoiler `ok` | A station withholds its shares | [Bug 600](bug-600-spoiler-shown-as-ok.md) | `a_station_that_withholds` |
 | A dead command's steps stay live | Its machine dies beside earlier orders | Wire: [bug 594](bug-594-killed-command-left-steps.md) | `a_step_beside_earlier_orders` |
 | Half a list of swaps stands | A station dies after the first | Forced: [bug 602](bug-602-list-of-swaps-half-done.md) | `a_list_of_swaps` |
 
@@ -65,8 +68,11 @@ Each test is expected to fail, and its name begins with `known_issue_` and the w
 | An old or garbled level is reported | A gauge or logger that gives no sign of its fault | [Argument](gauges-that-give-no-sign.md) | `a_frozen_gauge`, `a_logger_that_died`, `a_wrong_byte_order` |
 | A drift is not flagged, or a sound gauge is | A flash flood, or a crest that fades | Forced: [case 13](limits-checked.md) | `a_drift_that_makes_up`, `a_gauge_at_which` |
 | Converted flood stages are off | Gauges that did not count at a calibration | [Bug 753](bug-753-converted-stages-hid-floods.md) | `converted_stages_follow`, `dead_gauges_move_no_stage` |
-| Reports are lost | Every relay is away for 30 days | [Bug 757](bug-757-reports-lost-after-a-day.md) | |
-| The public feed lacks a flood | Each relay lacks a reach, and they are cut apart | [Bug 630](bug-630-feed-lacked-a-reach.md) | `the_public_feed_has_both` |
+| Reports are lost | Every relay is away for 30 days. One day is enough on full disks, or after any client's false receipt | [Bug 757](bug-757-reports-lost-after-a-day.md) | |
+| The public feed lacks a flood | Each relay lacks a reach, and they are cut apart | [Bug 630](bug-630-feed-lacked-a-reach.md), [argument](answers-that-stay-open.md) | `the_public_feed_has_both` |
 | Renewals or streams run ahead | Fast clocks at all who answer | Forced: [bug 632](bug-632-fast-clock-without-a-quorum.md), [case 10](limits-checked.md) | `one_honest_server`, `three_fast_clocks` |
+| A dam takes a new datum | It has never seen a roster, and its source lies | [Bug 751](bug-751-upgraded-dam-refused-its-datum.md) | `a_dam_that_has_never_seen` |
+| A peer's warning outlasts its stage | That peer wrote it by itself | [Bug 759](bug-759-peers-earlier-warning-stood.md) | `a_peers_own_warning` |
+| An old level is reported | A logger writes milliseconds for seconds | No fix was tried | `a_logger_that_writes` |
 | A warning is repeated | A relay without peers lacks an epoch | Forced: [bug 633](bug-633-warning-repeated-after-a-gap.md) | `an_epoch_that_is_lacking` |
 | A warning outlasts its flood | A relay is cut off from everybody | Forced: [case 12](limits-checked.md) | None, since neither action is right |
