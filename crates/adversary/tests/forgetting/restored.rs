@@ -44,7 +44,12 @@ fn c5_restored_witnesses_wait_until_all_have_answered_once_or_they_are_vouched_f
     world.crash(8);
     (5..8).for_each(|id| world.restart(id));
     assert!(makes_a_page(&mut world));
+    // Nor does it hide the restore that they have run a while without hearing of the log.
+    world.partition(&[5, 6], &[0, 1, 2, 3, 4, 7]);
     restore(&mut world, &backup[..2]);
+    world.run_epochs(3);
+    (5..7).for_each(|id| world.restart(id));
+    world.heal_network();
     assert!(!makes_a_page(&mut world));
     (5..7).for_each(|id| world.vouch_for(id));
     assert!(makes_a_page(&mut world));

@@ -1,6 +1,6 @@
 //! Witnesses are lost in the middle of a list, or crash as the recovery takes hold (O14).
 
-use basin_adversary::sim::{Link, Loss};
+use basin_adversary::sim::{Link, Loss, SignedRecovery};
 use basin_protocol::orders::{Order, Step};
 use basin_protocol::roster::Change;
 use basin_protocol::statement::encode;
@@ -29,6 +29,75 @@ fn o14_a_reinstalled_witness_that_crashes_as_the_recovery_takes_hold_needs_no_se
         assert!(signs, "after {actions} actions, with seed {seed}");
         assert_signs(&mut world);
     }
+}
+
+/// Two witnesses are lost, and a recovery that seats two new ones is signed. Returns those four.
+fn recovery_with_newcomers(world: &mut World) -> (SignedRecovery, [NodeId; 4]) {
+    let [a, b, c, d] = WITNESSES;
+    [a, b].into_iter().for_each(|id| world.switch_off(id));
+    let [x, y] = [(); 2].map(|()| world.add_node(Role::Witness));
+    let evidence = world.collect_evidence();
+    (world.sign_recovery(&evidence, &[(a, Some(x)), (b, Some(y))]).unwrap(), [x, y, c, d])
+}
+
+/// Returns the new witnesses, which are down, and have the recovery in their files of rosters.
+fn newcomers_miss_the_order(world: &mut World) -> [NodeId; 2] {
+    let (mut recovery, listed @ [x, y, c, d]) = recovery_with_newcomers(world);
+    listed.into_iter().for_each(|id| world.countersign(id, &mut recovery).unwrap());
+    world.run_epochs(1);
+    for id in [x, y] {
+        world.crash(id);
+        world.node_mut(id).amendments.push(encode(&recovery.amendment).into());
+    }
+    let order = encode(&Order::Amend(recovery.amendment));
+    [c, d].into_iter().for_each(|id| _ = world.order(id, order.clone()));
+    [x, y]
+}
+
+#[test]
+fn o14_new_witnesses_that_find_the_recovery_at_a_restart_vote() {
+    let mut world = signing();
+    newcomers_miss_the_order(&mut world).into_iter().for_each(|id| world.start(id));
+    world.run_for_ms(MINUTE_MS);
+    assert_signs(&mut world);
+}
+
+#[test]
+fn o14_no_restart_makes_a_witness_whole_that_has_lost_its_mark_since_the_recovery() {
+    let mut world = signing();
+    let [id, _] = newcomers_miss_the_order(&mut world);
+    world.node_mut(id).pinned_mark = None;
+    for _start in 0..2 {
+        world.restart(id);
+        world.run_epochs(5);
+        assert!(world.warns(id, "has no mark"));
+    }
+}
+
+#[test]
+fn o14_new_witnesses_that_start_late_and_without_the_pinned_key_vote() {
+    let mut world = signing();
+    let (mut recovery, [x, y, ..]) = recovery_with_newcomers(&mut world);
+    world.run_epochs(6);
+    for id in [x, y] {
+        world.node_mut(id).pinned_key = None;
+        world.restart_after(id, Loss::Reinstalled, Default::default());
+    }
+    world.run_epochs(1);
+    world.carry_out(&mut recovery).unwrap();
+}
+
+/// Nobody can tell its silence from an honest refusal of stale evidence.
+#[test]
+#[should_panic(expected = "the reach signs no more")]
+fn known_issue_a_survivor_that_withholds_its_countersignature_costs_no_second_recovery() {
+    let mut world = signing();
+    let (mut recovery, [willing @ .., _]) = recovery_with_newcomers(&mut world);
+    willing.into_iter().for_each(|id| world.countersign(id, &mut recovery).unwrap());
+    let order = encode(&Order::Amend(recovery.amendment));
+    willing.into_iter().for_each(|id| _ = world.order(id, order.clone()));
+    world.run_for_ms(MINUTE_MS);
+    assert_signs(&mut world);
 }
 
 /// Its countersignature lies on that disk, and it cannot tell what it has voted on since.

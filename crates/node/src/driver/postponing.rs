@@ -37,7 +37,7 @@ impl Postponing {
         // Reports come before the tick if this clock is a little slow.
         let epoch = schedule.epoch_at(clock::now_ms() + delta.as_millis() as u64);
         let is_new = self.epoch < epoch;
-        if is_new && self.waiting.take().is_some() {
+        if is_new && self.waiting.is_some() {
             (self.shed_epochs, self.last_shed) = (self.shed_epochs + 1, Some(self.epoch));
         }
         self.epoch = self.epoch.max(epoch);
@@ -65,5 +65,20 @@ impl Postponing {
         (self.epoch <= self.last_shed? + WARNING_EPOCHS).then(|| {
             "this witness is overloaded, and sheds epochs: see docs/runbooks/overload.md".into()
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn l1_the_machine_resumes_when_the_epoch_after_a_shed_one_is_begun_at_once() {
+        let reach = (ReachId(1), Schedule { period_ms: 5000, phase_ms: 0 });
+        let (mut postponing, mut turn) = (Postponing::default(), Turn::default());
+        assert!(matches!(postponing.event(turn, reach, Duration::ZERO), Some(Event::Postpone(_))));
+        (postponing.epoch, turn.may_begin) = (postponing.epoch - 1, true);
+        assert!(matches!(postponing.event(turn, reach, Duration::ZERO), Some(Event::Resume)));
+        assert!(postponing.shed_epochs == 1 && postponing.waiting.is_none());
     }
 }

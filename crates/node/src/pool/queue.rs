@@ -59,7 +59,7 @@ impl Postponed {
 }
 
 /// What a reach may do in one turn, besides its urgent work.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Turn {
     pub may_begin: bool,
     pub may_do_bulk: bool,

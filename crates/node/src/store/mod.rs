@@ -102,9 +102,7 @@ impl Store {
                     self.put(entry.key(), &value)?;
                     entry.insert(value);
                 }
-                Entry::Vacant(entry)
-                    if pin_path.exists() && brings_back_shares(entry.key(), &value) =>
-                {
+                Entry::Vacant(entry) if brings_back_shares(entry.key(), &value) => {
                     entry.insert(value);
                     saved.entry(Label(Label::MARK.into())).or_insert_with(|| blank().into());
                 }

@@ -254,8 +254,11 @@ fn k5_an_emptied_store_gets_back_its_parts_and_an_erasure_wipes_both_copies() {
     assert_eq!(fs::metadata(keys.join("identity.r01.parts")).unwrap().mode() & 0o777, 0o600);
     let expected = Saved::from_iter((12..14).map(part).map(|(name, it)| (name, it.into())));
     assert_eq!(open_witness(dir.path(), "emptied", true).1, expected);
-    assert!(open_witness(dir.path(), "departed", false).1.is_empty());
-    assert!(!holds_bytes_of(&keys, 12));
+    let (mut departed, saved) = open_witness(dir.path(), "departed", false);
+    saved.keys().filter(|it| it.is_secret()).for_each(|it| departed.erase(it).unwrap());
+    departed.sync().unwrap();
+    assert!((10..14).all(|number| !holds_bytes_of(&keys, number)));
+    assert!(open_witness(dir.path(), "later", false).1.is_empty());
 }
 
 #[test]
@@ -263,7 +266,6 @@ fn k5_a_witness_that_has_lost_its_mark_too_keeps_its_parts_and_gets_no_mark() {
     let dir = tempfile::tempdir().unwrap();
     change_parts(&mut open_witness(dir.path(), "first", true).0, 10..11, 0..0);
     let (keys, (name, value)) = (dir.path().join("keys"), part(10));
-    fs::write(keys.join("identity.r01.pem"), "").unwrap();
     let expected = Saved::from([(name, value.into()), (label(Label::MARK), blank().into())]);
     for _start in 0..2 {
         assert_eq!(open_witness(dir.path(), "emptied", false).1, expected);

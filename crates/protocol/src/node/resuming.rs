@@ -89,15 +89,14 @@ impl Node {
         self.known.log.countersigned().is_some_and(|it| it.number == number)
     }
 
-    /// At a start: a crash may have come between the saving of a recovery and that of the mark.
+    /// At a start: the recovery may have come in the file of rosters, or a crash between its saving and the mark's.
     pub(super) fn finish_taking_hold(&mut self) {
         let Some((roster, recovery)) = self.known.rosters.last_recovery() else { return };
         let slot = Recovery::first_slot(recovery.number);
         let may_be_unfinished =
             self.has_countersigned_the_last_recovery() && self.known.log.next_slot() <= slot + 1;
-        let own = &mut self.known.recovery;
-        if may_be_unfinished && own.has_lost_nothing_since(slot, roster.from_epoch) {
-            own.make_whole();
+        if may_be_unfinished {
+            self.known.recovery.make_whole_as_of(slot, roster.from_epoch);
         }
     }
 

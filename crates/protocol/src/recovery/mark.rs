@@ -61,15 +61,18 @@ pub(super) fn is_dated(bytes: &[u8]) -> bool {
 }
 
 impl Mark {
-    /// The newest of the disk's marks and the copy, with what the start shows to be lost.
-    pub fn load(setup: &Setup, held: HeldLocks) -> Self {
+    /// The newest of the disk's marks and the copy, with what the start shows to be lost. Also returns
+    /// whether the copy itself is lost.
+    pub fn load(setup: &Setup, held: HeldLocks) -> (Self, bool) {
         let read = |label: &str| Found::decode(setup.saved.get(&Label(label.into()))?);
         // A long mark counts unless it is the older, for then it may lack a lock.
         let own = [Label::MARK, LONG_MARK_LABEL].into_iter().filter_map(read);
         let own = own.max_by_key(Found::saves).unwrap_or(Found::Old(OldMark::default()));
         let copy = setup.pinned_mark.as_deref().and_then(Found::decode);
-        // Without a pinned key it has taken part in no reach. Older formats did not always keep a copy.
-        let has_taken_part = setup.pinned_key.is_some();
+        // A node that has taken part has a pinned key. Or it has spare parts, which come with a blank mark.
+        let has_taken_part =
+            setup.pinned_key.is_some() || matches!(own, Found::Present(Self { saves: 0, .. }));
+        // Older formats did not always keep a copy.
         let needs_a_copy = setup.saved.is_empty() || matches!(own, Found::Present(_));
         let is_lost = has_taken_part && needs_a_copy && copy.is_none();
         let newer = copy.filter(|it| has_taken_part && it.saves() > own.saves());
@@ -87,7 +90,7 @@ impl Mark {
             Role::Station => mark.forgotten_before = Epoch::MAX,
             Role::Witness => mark.standing = Standing::UNDATED,
         }
-        mark
+        (mark, is_lost)
     }
 
     /// The witness has no lock from this slot on, but those that it holds.

@@ -29,7 +29,7 @@ use basin_reading::{Epoch, NodeKey};
 use serde::{Deserialize, Serialize};
 
 pub use self::greeting::{Greeting, Told};
-use self::lock_rounds::{LockRounds, Run};
+use self::lock_rounds::{ANY_ROUND, LockRounds, Run};
 use self::mark::Mark;
 use self::put_back::MarkAtTheStart;
 pub use self::situation::Situation;
@@ -107,6 +107,8 @@ pub struct Recovery {
     lacking: LockRounds,
     lacking_slots_before: u64,
     is_vouched_for: bool,
+    /// This start, and no earlier one, has found no mark.
+    has_just_lost_its_mark: bool,
     /// It is a witness that started with no pinned key, mark or data, as a founder does.
     seems_a_founder: bool,
     /// How far its mark reached at the start, until the log shows that the mark was old.
@@ -126,6 +128,7 @@ impl Recovery {
             lacking: LockRounds::default(),
             lacking_slots_before: 0,
             is_vouched_for: false,
+            has_just_lost_its_mark: false,
             seems_a_founder: false,
             at_the_start: None,
             damage: Damage::default(),
@@ -134,7 +137,7 @@ impl Recovery {
 
     /// Compares the disk, on which a witness has found these locks, with the mark.
     pub fn load(setup: &Setup, held: HeldLocks, nonce: u64) -> Self {
-        let mark = Mark::load(setup, held);
+        let (mark, has_just_lost_its_mark) = Mark::load(setup, held);
         let mut recovery = Self {
             // Any other save would make the disk look as if it had never been empty.
             is_unsaved: mark.standing != Standing::Marked || mark.forgotten_before == Epoch::MAX,
@@ -146,6 +149,7 @@ impl Recovery {
             lacking: mark.epochs.clone(),
             lacking_slots_before: mark.slots_before,
             mark,
+            has_just_lost_its_mark,
             ..Self::new(setup.identity.key(), setup.role, nonce)
         };
         recovery.hold(held);
@@ -217,17 +221,22 @@ impl Recovery {
             self.mark.epochs.clear(run.span);
         }
         self.mark.standing = Standing::Marked;
-        self.mark.forgotten_before = 0;
+        (self.mark.forgotten_before, self.seems_a_founder) = (0, false);
         self.restore_the_log(0);
     }
 
-    /// Whether its mark shows that it has lost no lock from this slot of the log on, or from this epoch on.
-    pub fn has_lost_nothing_since(&self, slot: u64, epoch: Epoch) -> bool {
-        let has_its_mark =
-            self.mark.standing != Standing::UNDATED && self.mark.forgotten_before == 0;
-        has_its_mark
-            && self.lacking_slots_before <= slot
-            && !self.lacks_a_lock_on(Span { first: epoch, last: Epoch::MAX })
+    /// At a start, for a recovery that it has countersigned, whose record is the newest that it knows, in
+    /// this slot and with this date. The witness is whole unless it may have lost a lock since.
+    pub fn make_whole_as_of(&mut self, slot: u64, epoch: Epoch) {
+        if self.has_just_lost_its_mark {
+            // It may have voted on the next slot, and must know that at its next start too.
+            (self.mark.slots_before, self.mark.slot_round) = (slot + 2, ANY_ROUND);
+            self.lacking_slots_before = self.mark.slots_before;
+        }
+        let since = Span { first: epoch, last: Epoch::MAX };
+        if self.lacking_slots_before <= slot && !self.lacks_a_lock_on(since) {
+            self.make_whole();
+        }
     }
 
     /// Acts on the answers so far, and greets the witnesses again if it needs more. Returns when it must

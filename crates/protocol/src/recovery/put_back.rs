@@ -10,6 +10,7 @@
 
 use basin_reading::{Epoch, NodeKey};
 
+use super::lock_rounds::ANY_ROUND;
 use super::mark::{self, Mark};
 use super::{Recovery, Situation, Told};
 use crate::consensus::Span;
@@ -18,14 +19,20 @@ use crate::roster::KnownRoster;
 
 #[derive(Clone, Copy)]
 pub(super) struct MarkAtTheStart {
-    saved_ms: u64,
+    /// It may have had locks until then that it does not name.
+    vague_until_ms: u64,
     slots_before: u64,
 }
 
 impl MarkAtTheStart {
     pub(super) fn of(setup: &Setup, mark: &Mark) -> Option<Self> {
+        // Until it has pinned a key, a witness does not go by the copy of its mark.
+        setup.pinned_key?;
+        // Once it names a lock's round, it has named each slot before a precommit left.
+        let is_exact = mark.slots_before > 0 && mark.slot_round != ANY_ROUND;
+        let vague_until_ms = if is_exact { 0 } else { mark.saves };
         (setup.role == Role::Witness && mark::is_dated(setup.pinned_mark.as_deref()?))
-            .then_some(Self { saved_ms: mark.saves, slots_before: mark.slots_before })
+            .then_some(Self { vague_until_ms, slots_before: mark.slots_before })
     }
 }
 
@@ -36,10 +43,12 @@ impl Recovery {
         // A round can have begun before this witness's clock showed that.
         let is_old = |mark: &mut MarkAtTheStart| {
             mark.slots_before <= head.value.entry.slot
-                && mark.saved_ms.saturating_add(at.rosters.schedule().period_ms) < head.round
+                && mark.vague_until_ms.saturating_add(at.rosters.schedule().period_ms) < head.round
         };
         if self.at_the_start.take_if(is_old).is_some() {
             (self.mark.forgotten_before, self.is_unsaved) = (Epoch::MAX, true);
+            // The mark names that slot from now on, or the next start would begin the wait again.
+            self.hold((&[], std::slice::from_ref(head)));
         }
     }
 
