@@ -1,4 +1,4 @@
-# Bug 841: a reach that started again within its process never heard of its links
+# Bug 841: a reach that started again within its process never heard of its links (open)
 
 **Found by** a review of the code.
 
@@ -7,8 +7,8 @@ A witness that has ever been moved counts those events, to tell that it is at it
 
 **Cause.** The links outlive the machine. The simulator ends them at every restart, so it could not show this.
 
-**Fix.** The driver has the transport announce each link that is up to every new machine.
+**Tried, and undone.** The transport announced each link that was up to every new machine. An independent test showed that the machine dated them from that moment.
+So after one failed sync, a witness at its old address passed for moved, a second move was enacted, and the reach stopped. The old bug only withholds a word, and its message names the restart that ends it.
+A fix must carry each link's true age to the machine.
 
-**Tests.** `a_reach_that_starts_again_hears_of_the_links_that_are_up`, in `crates/node/tests/driver.rs`.
-
-**Cost.** None.
+**Tests.** None.

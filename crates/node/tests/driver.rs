@@ -301,22 +301,6 @@ fn a_reach_that_is_stuck_holds_up_no_other(basin: &Basin, [a, b]: [&Strings; 2],
     assert_eq!(w[0].message(), "waiting");
 }
 
-/// A witness that has been moved counts these links, to tell that it is at its new address.
-fn a_reach_that_starts_again_hears_of_the_links_that_are_up(
-    basin: &Basin,
-    node: &Node,
-    w: &Strings,
-) {
-    let obstacle = basin.path("w/r02/state/secret-next");
-    fs::create_dir(&obstacle).unwrap();
-    w.act([put("secret-next")]);
-    await_page(&basin.witness, "/v1/reaches/r02/status", "has stopped here");
-    fs::remove_dir(obstacle).unwrap();
-    let [w] = node.puppets();
-    let event = w.events.recv_timeout(PATIENCE).expect("it hears of no link");
-    assert!(matches!(event, Event::Connected(key) if key == basin.stations[1].key));
-}
-
 fn it_stops_when_it_cannot_save(basin: &Basin, (node, a): (Node, Strings), w: &Strings) -> Node {
     let obstacle = basin.path("a/r01/state/secret-next");
     fs::create_dir(&obstacle).unwrap();
@@ -374,7 +358,6 @@ fn the_driver_keeps_its_promises_from_a_stations_first_start_to_its_departure() 
     w[1].act([0, 1].map(|_| Action::Blame(basin.stations[1].key, Offence::Forged)));
     await_page(&basin.witness, "/metrics", r#"basin_blames_total{reach="r02",peer="b"} 2"#);
 
-    a_reach_that_starts_again_hears_of_the_links_that_are_up(&basin, &node_w, &w[1]);
     let node_a = it_stops_when_it_cannot_save(&basin, (node_a, a), &w[0]);
     it_serves_its_archive_without_an_identity(&basin);
     stop([node_a, node_b, node_w]);

@@ -188,10 +188,6 @@ impl Link {
         }
     }
 
-    pub fn announce(&mut self) {
-        self.is_news |= self.is_connected() && !self.is_caller();
-    }
-
     pub fn host_to_locate(&self) -> Option<&str> {
         let dialler = self.dialler.as_ref()?;
         (!self.is_connected()).then_some(&dialler.host)
@@ -326,9 +322,7 @@ impl Link {
             Ending::Forgotten => {}
         }
         let was_newest = at >= self.sessions.len();
-        if was_newest {
-            self.announce();
-        }
+        self.is_news |= was_newest && self.is_connected() && !self.is_caller();
     }
 
     /// Does all that is due: dials, reads, sends.
