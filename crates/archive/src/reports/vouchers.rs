@@ -45,7 +45,7 @@ impl Vouchers {
                     Some(signed) => _ = all.insert(signed.voucher.from_epoch, signed.into()),
                     None => tracing::warn!(
                         path = %path.display(),
-                        "a voucher is damaged: peers are asked for it"
+                        "a voucher is damaged or unreadable: peers are asked for it"
                     ),
                 }
             }
@@ -56,7 +56,10 @@ impl Vouchers {
     /// `None` unless the file holds a genuine voucher of the date in its name.
     fn read(&self, path: &Path, key: &GroupKey) -> io::Result<Option<SignedVoucher>> {
         let bytes = match fs::read(path) {
-            Err(error) if may_pass(&error) => return Err(error),
+            // One file that this user may not read must not withhold the others for good.
+            Err(error) if may_pass(&error) && error.kind() != io::ErrorKind::PermissionDenied => {
+                return Err(error);
+            }
             bytes => bytes.unwrap_or_default(),
         };
         let signed = serde_json::from_slice::<VoucherJson>(&bytes).ok().map(SignedVoucher::from);
