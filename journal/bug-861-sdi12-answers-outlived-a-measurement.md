@@ -7,6 +7,7 @@
 **Cause.** Each measurement began with no answers owed. After one that had failed, the next took its answers, repeats included.
 
 **Fix.** The port counts commands that are unanswered. After a failure that asked for values, the next measurement first waits for those answers, or for 8 s of silence. None of the 60 timings is now wrong.
+The first version took a service request for an answer, and a second test had 19 of 60 wrong from a sensor that sends them.
 Using `aI!` as a marker was rejected: its answers can be late too, and a sensor that ignores it would never be read again. Refusing two equal parts was rejected too, since a dropped line also shifts the parts.
 
 **Tests.** `the_answers_to_a_measurement_that_failed_are_not_taken_for_the_next`, which fails without the wait.

@@ -195,11 +195,11 @@ impl<'a> Bus<'a> {
     async fn answer(&mut self) -> Result<String> {
         loop {
             let line = self.line().await?;
-            let owed = self.owed.iter().position(|it| *it == line);
-            let is_service_request = owed.is_some() && line.len() == 1;
-            self.port.unanswered =
-                self.port.unanswered.saturating_sub((!is_service_request).into());
-            let Some(at) = owed else { return Ok(line) };
+            // The address alone may be a service request, which answers no command.
+            if line.len() > 1 && line.starts_with(self.config.address) {
+                self.port.unanswered = self.port.unanswered.saturating_sub(1);
+            }
+            let Some(at) = self.owed.iter().position(|it| *it == line) else { return Ok(line) };
             self.owed.remove(at);
         }
     }
@@ -361,6 +361,16 @@ mod tests {
 
     #[tokio::test]
     async fn the_answers_to_a_measurement_that_failed_are_not_taken_for_the_next() {
+        let levels_mm = tokio::join!(
+            first_level_mm("00002\r\n", ""),
+            first_level_mm("00012\r\n", "0\r\n"),
+            first_level_mm("00002\r\n", "OK\r\n"),
+        );
+        assert_eq!(levels_mm, (Some(1), Some(1), Some(1)));
+    }
+
+    /// From an adapter that is slow at first. A command to measure gets `wait`, and then `more`.
+    async fn first_level_mm(wait: &str, more: &str) -> Option<i32> {
         let (mut far, near) = SerialStream::pair().unwrap();
         let (config, mut kept) = (config("adapter_baud = 9600\nvalue = 2"), Some(Port::new(near)));
         let queueing_adapter = async {
@@ -368,7 +378,7 @@ mod tests {
             while let Ok(byte) = far.read_u8().await {
                 command.push(byte.into());
                 let answer = match &*command {
-                    "0M!" => "00002\r\n",
+                    "0M!" => wait,
                     "0D0!" => "0+0\r\n",
                     "0D1!" => "0+1\r\n",
                     _ => continue,
@@ -376,6 +386,9 @@ mod tests {
                 command.clear();
                 sleep(Duration::from_millis(delays_ms.next().unwrap_or(250))).await;
                 far.write_all(answer.as_bytes()).await.unwrap();
+                if answer == wait {
+                    far.write_all(more.as_bytes()).await.unwrap();
+                }
             }
         };
         let first_level_mm = async {
@@ -387,7 +400,7 @@ mod tests {
             None
         };
         tokio::select! {
-            level_mm = first_level_mm => assert_eq!(level_mm, Some(1)),
+            level_mm = first_level_mm => level_mm,
             () = queueing_adapter => unreachable!(),
         }
     }
