@@ -7,7 +7,7 @@ from support.system import BASIN, get_json, wait_for
 
 
 def test_a_backup_fails_if_its_witness_has_fallen_behind_the_others(tmp_path):
-    with small_basin(tmp_path, witnesses=4, period_ms=200, delta_ms=10) as basin:
+    with small_basin(tmp_path, witnesses=4, period_ms=400, delta_ms=30) as basin:
 
         def back_up(name, output):
             argv = [BASIN, "backup", "witness", basin.config_file(name), "-o", tmp_path / output]

@@ -110,3 +110,14 @@ Its slowest epochs also rose since `0c560bc`, which had the earlier agreement: a
 ## Not measured again
 
 The simulator's rows of 100,000 epochs, the orders, the crowds, the syncs, and anything on a real disk or on many machines.
+
+## The builds behind `docs/performance.md`
+
+| Figures | Commit |
+|---|---|
+| The baseline | `eeadbe5` |
+| Bytes, the simulated hour, real processes without liars, and the further run with restarts | `b5ca0590` |
+| CPU and memory | `412b636f` |
+| The simulator's latencies | `788965e1` |
+| Real processes among liars | `73d38fe9`. At `689981e8` the five rows had 2, 1, 9, 5 and 2 late, with p99 of 4,148, 4,102, 4,948, 4,523 and 4,014 ms |
+| A day's orders | `e2dbb0b2` |
