@@ -192,7 +192,7 @@ impl SendArgs {
             let every_step = Vec::from_iter(0..list.steps.len());
             let generations =
                 Delivery::new(order, planned_at).follow(&mut courier, &every_step).await?;
-            succession.check_after(&courier, planned_at, list)?;
+            succession.check_in_time(&mut courier, planned_at, list).await?;
             conclude(&mut courier, &generations, &list.without).await
         })
         .await?;

@@ -4,6 +4,7 @@
 //! sending. So the plan records what it knew, and the sender compares that with the reach as it is.
 
 use anyhow::{Result, ensure};
+use basin_protocol::log::SharingRef;
 use basin_protocol::orders::{List, Step};
 use basin_protocol::roster::{Change, EntryId};
 use serde::{Deserialize, Serialize};
@@ -26,7 +27,7 @@ pub struct Succession {
     planned_after: Option<u64>,
     /// The unfinished steps that the plan left out on purpose.
     pub taken_back: Vec<Change>,
-    /// The sharing that a `retire` would have erased, if the plan takes that back.
+    /// The sharing that a `retire` would have erased, if the plan takes that back, or one that may be unsent.
     spared: Option<EntryId>,
     /// The unfinished steps that the plan repeats, and whether it repeats a `retire`.
     repeated: Vec<Change>,
@@ -38,11 +39,13 @@ impl Succession {
         let taken_back = Vec::from_iter(left_out(standing, list).cloned());
         let unfinished = standing.unfinished_steps().iter().map(|it| it.change.clone());
         let repeats = standing.unfinished_erasure().map(|it| it.is_subset(&list.without));
+        let may_kill_a_retire =
+            cancels_all && list.without.is_empty() && !standing.absent.is_empty();
         Self {
             planned_after: Some(if cancels_all { ALL_LISTS } else { standing.last_number }),
             repeated: unfinished.filter(|it| !taken_back.contains(it)).collect(),
             taken_back,
-            spared: standing.old_sharing.filter(|_| repeats == Some(false)),
+            spared: standing.old_sharing.filter(|_| repeats == Some(false) || may_kill_a_retire),
             repeats_a_retire: repeats == Some(true),
         }
     }
@@ -92,12 +95,34 @@ impl Succession {
         Ok(())
     }
 
-    /// Once the list is adopted: fails if a roster after `planned_at` has enacted a step that was to be
-    /// taken back, unless a step of the list overwrites that.
-    pub fn check_after(&self, courier: &Courier, planned_at: u64, list: &List) -> Result<()> {
+    /// Once the list is adopted: fails if it came too late for anything that it was to take back.
+    pub async fn check_in_time(
+        &self,
+        courier: &mut Courier,
+        planned_at: u64,
+        list: &List,
+    ) -> Result<()> {
+        if let Some(kept) = self.spared.and(courier.proofs.sharings().first().copied()) {
+            courier.unconfirmed(&kept).await;
+        }
+        self.check_after(courier, planned_at, list)
+    }
+
+    /// The same by what the courier holds. A step of the list makes up for an enacted one that it overwrites.
+    pub(super) fn check_after(
+        &self,
+        courier: &Courier,
+        planned_at: u64,
+        list: &List,
+    ) -> Result<()> {
         let Courier { reach, register, proofs, .. } = courier;
+        let needed_no_order = |kept: &SharingRef| {
+            let barred = courier.state().barred;
+            courier.not_shown_to_confirm(kept).iter().all(|it| barred.contains(&it.key))
+        };
         ensure!(
-            self.spared.is_none_or(|it| proofs.sharings().iter().any(|left| left.id == it)),
+            self.spared.is_none_or(|it| proofs.sharings().iter().any(|left| left.id == it))
+                || proofs.sharings().first().is_some_and(needed_no_order),
             "{reach}: too late to cancel the `retire`, for the old shares are erased"
         );
         let overwrites = |new: &Change, old: &Change| {
@@ -106,16 +131,17 @@ impl Succession {
         };
         for (generation, change) in register.changes().take_while(|(it, _)| *it > planned_at) {
             let origin = courier.roster(generation)?.amendment.as_ref().and_then(|it| it.origin());
-            // A `cancel` that knew of nothing to take back can only be meant for unsent orders.
+            // A `cancel` is meant for unsent orders too. But an eviction overtakes one that has work of its own.
+            let has_overtaken = matches!(change, Change::Vacate(_))
+                && (!self.taken_back.is_empty() || self.spared.is_some());
             let was_to_be_killed = self.planned_after == Some(ALL_LISTS)
-                && self.taken_back.is_empty()
-                && self.spared.is_none()
+                && !has_overtaken
                 && origin.is_some_and(|(number, _)| number < list.number);
             ensure!(
                 !(was_to_be_killed || self.taken_back.contains(change))
                     || list.steps.iter().any(|it| overwrites(&it.change, change)),
-                "{}: too late to cancel the order to {}, which is enacted as roster {generation}. Undo \
-                 it with another order",
+                "{}: too late to cancel the order to {}, which is enacted as roster {generation}. The \
+                 rest is cancelled. If that one was not wanted, undo it with another order",
                 register.reach(),
                 words::change(register, list, change)
             );

@@ -265,3 +265,21 @@ fn a_cancellation_that_has_stopped_its_step_is_not_late_for_another() {
     let Draft { list, succession, .. } = plan(&waiting(&[Change::DeltaMs(100)]), &[Action::Cancel]);
     succession.check_after(&enacted, 0, &list).unwrap();
 }
+
+#[test]
+fn a_cancellation_is_late_for_unsent_orders_though_it_has_stopped_a_step() {
+    let enacted =
+        Courier::unasked(amended(Change::ToleranceMm(Some(5000))).into(), Default::default());
+    let Draft { list, succession, .. } = plan(&waiting(&[Change::DeltaMs(100)]), &[Action::Cancel]);
+    assert!(succession.check_after(&enacted, 0, &List { number: 34, ..list }).is_err());
+}
+
+#[test]
+fn a_cancellation_is_late_for_an_unsent_retire_that_has_erased_the_old_shares() {
+    let passes = |absent| {
+        let before = Standing { old_sharing: Some(sharing(1, 0).id), absent, ..idle() };
+        let Draft { list, succession, .. } = plan(&before, &[Action::Cancel]);
+        succession.check_after(&Courier::unasked(register(), Default::default()), 0, &list).is_ok()
+    };
+    assert_eq!([[member(4).key].into(), BTreeSet::new()].map(passes), [false, true]);
+}
