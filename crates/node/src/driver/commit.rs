@@ -65,7 +65,7 @@ pub struct Commits<T> {
     due_at: Option<Instant>,
     unrecorded: Unrecorded,
     /// How long the last commits took.
-    durations: [Duration; 6],
+    durations: [Option<Duration>; 6],
 }
 
 struct UnderWay<T> {
@@ -171,14 +171,19 @@ impl<T> Commits<T> {
         Ok(self.end(disk))
     }
 
-    /// Whether half of the last commits did. One stall is no fault.
+    /// Whether half of the last commits did, so that one stall is no fault. Until three have been
+    /// quick, one that is slow is enough, though it is still under way.
     pub fn often_take_over(&self, limit: Duration) -> bool {
-        2 * self.durations.iter().filter(|it| **it > limit).count() >= self.durations.len()
+        let (slow, quick): (Vec<Duration>, Vec<_>) =
+            self.durations.iter().flatten().partition(|it| **it > limit);
+        let is_overdue = self.under_way.as_ref().is_some_and(|it| it.began.elapsed() > limit);
+        let half = self.durations.len() / 2;
+        slow.len() >= half || (quick.len() < half && (is_overdue || !slow.is_empty()))
     }
 
     fn end(&mut self, disk: Box<Disk>) -> Vec<T> {
         self.durations.rotate_right(1);
-        self.durations[0] = self.under_way.as_ref().map_or(Duration::ZERO, |it| it.began.elapsed());
+        self.durations[0] = self.under_way.as_ref().map(|it| it.began.elapsed());
         (self.disk, self.unrecorded) = (Some(disk), Unrecorded::default());
         self.writes.iter().for_each(|write| self.unrecorded.add(write, &self.archive));
         self.under_way.take().map(|batch| batch.held).unwrap_or_default()

@@ -166,14 +166,18 @@ fn the_ledger_answers_before_a_commit_as_the_archive_does_after_it() {
 }
 
 #[test]
-fn a_disk_is_slow_once_three_commits_have_been() {
+fn a_disk_is_slow_from_its_first_commit_and_one_stall_among_quick_ones_is_no_fault() {
     let dir = tempfile::tempdir().unwrap();
-    let mut commits = commits(dir.path());
-    let verdicts = [(); 3].map(|()| {
+    let (mut commits, hour) = (commits(dir.path()), Duration::from_secs(3600));
+    assert!(!commits.often_take_over(Duration::ZERO));
+    for _ in 0..6 {
         commits.write(put("lock-a"), Some(Duration::ZERO));
         commits.begin_if_due().and_then(|()| commits.wait()).unwrap();
-        commits.often_take_over(Duration::ZERO)
+        assert!(commits.often_take_over(Duration::ZERO) && !commits.often_take_over(hour));
+    }
+    let verdicts = [0, 1, 2].map(|at| {
+        commits.durations[at] = Some(2 * hour);
+        commits.often_take_over(hour)
     });
     assert_eq!(verdicts, [false, false, true]);
-    assert!(!commits.often_take_over(Duration::from_secs(3600)));
 }
