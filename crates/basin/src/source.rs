@@ -115,6 +115,16 @@ impl SourceArgs {
             .get_json(address, "/v1/reaches")
             .await
             .with_context(|| format!("cannot ask {address} for its reaches"))?;
+        // A reach that it cannot open is not listed either.
+        if let Some(wanted) =
+            self.reach.filter(|wanted| listed.iter().all(|it| it.reach != *wanted))
+            && let Ok(answer) = Client::new(REQUEST_TIMEOUT)
+                .get(address, &format!("/v1/reaches/{wanted}/key.pem"))
+                .await
+            && answer.status == 503
+        {
+            answer.success().with_context(|| format!("{address} cannot give {wanted} now"))?;
+        }
         ensure!(!listed.is_empty(), "{address} knows no reach that has a key yet");
         ensure!(listed.iter().all(|it| it.period_ms > 0), "{address} gives a reach a period of 0");
         if self.keys.is_none() {

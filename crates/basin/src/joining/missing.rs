@@ -60,8 +60,8 @@ pub async fn warn_of_missing_reaches(desk: &Path) {
     }
 }
 
-/// At a desk, warns of each relay that has trouble with its flood alerts. No witness knows of that. Returns
-/// those that are unhealthy for it.
+/// At a desk, warns of each relay that is silent, unhealthy, or has trouble with its flood alerts. No witness
+/// knows of that. Returns those that are unhealthy for their alerts.
 pub async fn warn_of_missing_alerts(desk: &Path) -> Vec<String> {
     let Ok(Enrolment { relays, .. }) = read_toml(&Enrolment::path_in(desk)) else {
         return Vec::new();
@@ -69,9 +69,16 @@ pub async fn warn_of_missing_alerts(desk: &Path) -> Vec<String> {
     let client = Client::new(REQUEST_TIMEOUT);
     let is_of_alerts = |words: &&str| words.contains("flood alert");
     let warn = async |relay: &String| {
-        let health: Value = client.get(relay, "/healthz").await.ok()?.json().ok()?;
-        let said = health["warnings"].as_array().into_iter().flatten().chain([&health["error"]]);
-        for words in said.filter_map(Value::as_str).filter(is_of_alerts) {
+        let Ok(health) = client.get(relay, "/healthz").await.and_then(|it| it.json::<Value>())
+        else {
+            note(format_args!(
+                "warning: the relay at {relay} does not answer, and so may give no alerts"
+            ));
+            return None;
+        };
+        let warnings =
+            health["warnings"].as_array().into_iter().flatten().filter_map(Value::as_str);
+        for words in warnings.filter(is_of_alerts).chain(health["error"].as_str()) {
             note(format_args!("warning: the relay at {relay} says \"{}\"", show::hearsay(words)));
         }
         health["error"].as_str().filter(is_of_alerts).map(|_| format!("the relay at {relay}"))

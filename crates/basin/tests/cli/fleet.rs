@@ -130,4 +130,6 @@ fn a_desk_names_a_relay_that_can_raise_no_alert() {
         let said = rig.basin("fleet desk --check").output().unwrap().stderr;
         String::from_utf8(said).unwrap().split_once("the check fails")?.1.find("the relay at")
     });
+    rig.ok("down b");
+    rig.refuses("fleet desk", &["the relay at", "may give no alerts"]);
 }
