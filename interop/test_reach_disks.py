@@ -9,7 +9,7 @@ import pytest
 
 from support.basin import small_basin
 from support.disk import Disk
-from support.system import get_json, status_of, wait_for
+from support.system import BASIN, get_json, status_of, wait_for
 
 
 @contextlib.contextmanager
@@ -20,6 +20,10 @@ def unusable(directory: Path):
     directory.unlink()
     with contextlib.suppress(OSError):  # The server may just have made a new one.
         aside.rename(directory)
+
+
+def export_error(server: str) -> bytes:
+    return subprocess.run([BASIN, "export", server, "--reach=r02"], capture_output=True).stderr
 
 
 @pytest.mark.parametrize(("hung", "broken"), [("w1", "relay1"), ("relay1", "w1")])
@@ -39,6 +43,8 @@ def test_a_server_starts_without_a_faulty_reach_and_opens_it_later(tmp_path, hun
                 url = basin.url("/v1/reaches/r01/latest", name)
                 wait_for("news of r01", lambda url=url: get_json(url)["epoch"] > reading["epoch"])
                 assert [status_of(basin.url(it, name)) for it in (old, "/healthz")] == [503, 503]
+                server = basin.cluster.processes[name].http
+                wait_for("the reason", lambda it=server: b"cannot open r02" in export_error(it))
         health = [basin.url("/healthz", name) for name in dirs]
         wait_for("their health", lambda: all(status_of(it) == 200 for it in health))
         for name in dirs:
@@ -81,3 +87,18 @@ def test_a_witness_stops_though_a_read_hangs_as_it_starts(tmp_path):
         finally:
             witness.kill()
             witness.wait()
+
+
+def test_a_relay_follows_a_reach_while_the_reads_of_another_hang(tmp_path: Path) -> None:
+    with small_basin(tmp_path, reaches=2, witnesses=4) as basin:
+        disk = Disk(tmp_path, basin.config_file("relay1").parent / "data/r02", stalls_reads=True)
+        with disk.for_new_processes():
+            basin.up()
+
+        def newest(reach: str) -> int:
+            return get_json(basin.url(f"/v1/reaches/{reach}/latest"))["epoch"]
+
+        last = wait_for("both reaches", lambda: max(newest("r01"), newest("r02"))) + 4
+        with disk.stalled():
+            wait_for("news of r01", lambda: newest("r01") >= last)
+        wait_for("news of r02", lambda: newest("r02") >= last)

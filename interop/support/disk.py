@@ -15,22 +15,28 @@ SHIM = r"""
 #include <sys/syscall.h>
 #include <unistd.h>
 
-static int stalled(long call, int file) {
+static void stall(int file) {
     char link[32], path[4096] = "";
     sprintf(link, "/proc/self/fd/%d", file);
     if (readlink(link, path, sizeof path - 1) > 0 && !strncmp(path, DIR, strlen(DIR)))
         while (!access(FLAG, F_OK)) usleep(50000);
-    return syscall(call, file);
 }
-int fsync(int file) { return stalled(SYS_fsync, file); }
-int fdatasync(int file) { return stalled(SYS_fdatasync, file); }
+#if READS
+ssize_t pread64(int file, void *into, size_t bytes, off_t at) {
+    return stall(file), syscall(SYS_pread64, file, into, bytes, at);
+}
+#else
+int fsync(int file) { return stall(file), syscall(SYS_fsync, file); }
+int fdatasync(int file) { return stall(file), syscall(SYS_fdatasync, file); }
+#endif
 """
 
 
 class Disk:
-    def __init__(self, scratch: Path, directory: Path):
+    def __init__(self, scratch: Path, directory: Path, stalls_reads: bool = False):
         self._flag, self._library = scratch / "stalled", scratch / "stall.so"
         names = [f'-DDIR="{directory.resolve()}"', f'-DFLAG="{self._flag}"']
+        names.append(f"-DREADS={stalls_reads:d}")
         compiler = [program("cc"), "-shared", "-fPIC", *names, "-xc", "-", "-o", self._library]
         subprocess.run(compiler, input=SHIM, text=True, check=True)
 
@@ -39,7 +45,7 @@ class Disk:
 
     @contextlib.contextmanager
     def stalled(self) -> Iterator[None]:
-        """No sync returns meanwhile."""
+        """No sync, or else no read, returns meanwhile."""
         self._flag.touch()
         try:
             yield

@@ -1,9 +1,13 @@
-//! What a failed write costs a relay or a leaver: that reach alone, until its files work again.
+//! What a failed or hung disk costs a relay or a leaver: that reach alone, until its files work again.
 
+use std::pin::pin;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use basin_archive::Archive;
+use tokio::sync::{Semaphore, watch};
+use tokio::task::{JoinError, spawn_blocking};
+use tokio::time::timeout;
 
 use crate::RelayError;
 use crate::reach::lock;
@@ -12,15 +16,60 @@ use crate::reach::lock;
 const REST: Duration = Duration::from_secs(2);
 /// A disk that is still faulty fails again within so long, since the sources offer the same again.
 const DOUBT: Duration = Duration::from_secs(5);
+/// Work on the files that takes longer may hang.
+const OVERDUE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Disk {
     /// Set from a failure until the files have been opened again. Its lock is held for that.
     closed_at: Mutex<Option<Instant>>,
     failed_at: Mutex<Option<Instant>>,
+    /// How many pieces of work are overdue.
+    overdue: watch::Sender<usize>,
+}
+
+struct Overdue<'a>(&'a Disk);
+
+impl Drop for Overdue<'_> {
+    fn drop(&mut self) {
+        self.0.overdue.send_modify(|count| *count -= 1);
+    }
 }
 
 impl Disk {
+    /// Does work on the reach's files off the runtime's threads.
+    pub async fn aside<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, JoinError> {
+        let mut running = spawn_blocking(work);
+        if let Ok(done) = timeout(OVERDUE, &mut running).await {
+            return done;
+        }
+        self.overdue.send_modify(|count| *count += 1);
+        let _counted = Overdue(self);
+        running.await
+    }
+
+    /// Does the work in one of the turns that all reaches share, if it needs one. A reach holds no such turn
+    /// while its disk may hang.
+    pub async fn in_turn<T>(&self, turns: Option<&Semaphore>, work: impl Future<Output = T>) -> T {
+        let (mut work, mut overdue) = (pin!(work), self.overdue.subscribe());
+        let Some(turns) = turns else { return work.await };
+        let turn = loop {
+            overdue.wait_for(|count| *count == 0).await.ok();
+            let turn = turns.acquire().await;
+            if *overdue.borrow() == 0 {
+                break turn;
+            }
+        };
+        tokio::select! {
+            done = &mut work => return done,
+            _ = overdue.wait_for(|count| *count > 0) => drop(turn),
+        }
+        work.await
+    }
+
     /// Does the work, after `reopen` if a write has failed before. `None` while the disk rests.
     pub fn write<T>(
         &self,
@@ -56,5 +105,28 @@ impl Disk {
 
     fn is_in_doubt(&self) -> bool {
         lock(&self.failed_at).is_some_and(|it| it.elapsed() < DOUBT)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use futures_util::future::join_all;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_reach_whose_disk_hangs_gives_its_turn_away_and_takes_no_more() {
+        let (hung, sound, turns) = (Disk::default(), Disk::default(), Semaphore::new(1));
+        let (_ends, waits): (Vec<_>, Vec<_>) =
+            (0..50).map(|_| std::sync::mpsc::channel::<()>()).unzip();
+        let hanging =
+            waits.into_iter().map(|it| hung.in_turn(Some(&turns), hung.aside(move || it.recv())));
+        let mut hanging = pin!(join_all(hanging));
+        assert!((&mut hanging).now_or_never().is_none());
+        tokio::select! {
+            _ = hanging => unreachable!(),
+            done = timeout(20 * OVERDUE, sound.in_turn(Some(&turns), async {})) => done.unwrap(),
+        }
     }
 }

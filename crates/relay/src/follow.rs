@@ -29,6 +29,8 @@ const RETRY_AFTER_LIE: Duration = Duration::from_secs(5);
 /// Besides rosters, an honest stream carries one event a period, and a few more when it opens.
 const SPARE_EVENTS: u64 = 16;
 const EVENTS_PER_PERIOD: u64 = 2;
+/// An archive gives at least so many of its newest outcomes without reading the disk.
+const EPOCHS_IN_MEMORY: u64 = 16;
 /// Servers send every epoch within so long of its deadline.
 const EVENT_SLACK_MS: u64 = 1000;
 /// How long a greeting waits for the reports and the voucher that go with the newest reading.
@@ -281,7 +283,11 @@ pub async fn admit(reach: &Arc<Reach>, event: &Event) -> Result<(), Fault> {
 
 async fn admit_outcome(reach: &Arc<Reach>, event: EventJson) -> Result<(), Fault> {
     let EventJson { outcome: claim, proof, .. } = event;
-    let (window, held) = (claim.epoch..=claim.epoch, reach.archive.outcome(claim.epoch));
+    let (window, epoch, archive) = (claim.epoch..=claim.epoch, claim.epoch, reach.archive.clone());
+    let held = match epoch.saturating_add(EPOCHS_IN_MEMORY) > reach.current_epoch() {
+        true => archive.outcome(epoch),
+        false => reach.disk.aside(move || archive.outcome(epoch)).await.unwrap_or_default(),
+    };
     match (claim.verdict, proof) {
         (Verdict::Signed { level_mm, .. }, _)
             if held.and_then(Outcome::level_mm) != Some(level_mm) =>

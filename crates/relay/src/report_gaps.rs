@@ -10,9 +10,7 @@ use basin_archive::{
     Finding, RECENT_REPORT_EPOCHS, ReportFiles, SPARE_REPORT_EPOCHS, UNCOPIED_REPORT_EPOCHS,
 };
 use basin_reading::Epoch;
-use futures_util::future::OptionFuture;
 use tokio::sync::Semaphore;
-use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::ReportRetention;
@@ -91,7 +89,7 @@ async fn copy_old(
         from = fill_first_gaps(reach, witness, from..end, 0..0).await?.unwrap_or(file.end() + 1);
     }
     let archive = reach.archive.clone();
-    spawn_blocking(move || archive.sync_reports()).await??;
+    reach.disk.aside(move || archive.sync_reports()).await??;
     reach.services.client.get(witness, &receipt).await?;
     Ok(())
 }
@@ -132,10 +130,8 @@ pub async fn fill(reach: &Arc<Reach>, source: &str, ages: Range<u64>, turns: Opt
             (next, known) = (next.min(since), rosters.newest().clone());
         }
         next = next.min(end).max(first_epoch).max(open.saturating_sub(ages.end));
-        let turn = OptionFuture::from(turns.map(Semaphore::acquire)).await;
-        let filled = fill_first_gaps(reach, source, next..end, doubted.clone()).await;
-        drop(turn);
-        match filled {
+        let filling = fill_first_gaps(reach, source, next..end, doubted.clone());
+        match reach.disk.in_turn(turns, filling).await {
             Ok(Some(after)) => next = after,
             Ok(None) => {
                 next = end;
@@ -181,7 +177,7 @@ async fn copy_listed(
             Some(files) => files.note(Finding::Flood, first).map(|()| false),
             None => Ok(rule.is_proved_calm(&span)),
         };
-        let is_calm = spawn_blocking(judge).await??;
+        let is_calm = reach.disk.aside(judge).await??;
         let mut next = (!is_calm).then_some(first);
         while let Some(from) = next {
             next = fill_first_gaps(reach, peer, from..end, 0..0).await?;
@@ -204,7 +200,7 @@ async fn fill_first_gaps(
     doubted: Range<Epoch>,
 ) -> Result<Option<Epoch>, Untaken> {
     let reader = reach.clone();
-    let gaps = spawn_blocking(move || first_gaps(&reader, epochs, &doubted)).await?;
+    let gaps = reach.disk.aside(move || first_gaps(&reader, epochs, &doubted)).await?;
     let Some(gaps) = gaps else { return Ok(None) };
     fetch(reach, source, gaps.clone()).await.map(|()| Some(gaps.end() + 1))
 }

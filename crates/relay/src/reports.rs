@@ -11,7 +11,6 @@ use std::time::Duration;
 use basin_archive::wire::{ReportEventJson, ReportJson, ReportsJson};
 use basin_archive::{Archive, StoreError};
 use basin_reading::{Epoch, SignedReport, SignedVoucher};
-use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::ReportedEvents;
@@ -41,16 +40,23 @@ pub async fn next_event(
     events: &mut ReportedEvents,
     patience: Duration,
 ) -> Result<Event, ClientError> {
-    let take = |ReportEventJson { epoch, report }| {
-        let _turn = lock(&reach.report_checks);
-        if epoch.abs_diff(reach.archive.open_epoch()) <= LIVE_EPOCHS
-            && let news @ [_] = &genuine_news(reach, epoch, &[report])[..]
-        {
-            reach.archive.publish_reports(epoch, news);
-        }
-        tokio::task::coop::consume_budget()
-    };
+    let take = |event| take_live(reach, event);
     events.next(Duration::from_millis(reach.archive.schedule().period_ms), patience, take).await
+}
+
+async fn take_live(reach: &Reach, ReportEventJson { epoch, report }: ReportEventJson) {
+    let _turn = reach.report_checks.lock().await;
+    if epoch.abs_diff(reach.archive.open_epoch()) > LIVE_EPOCHS {
+        return;
+    }
+    // Until the epoch is in memory, what follows would read its file on a thread that all reaches need.
+    if !reach.archive.has_reports_in_memory(epoch) {
+        let archive = reach.archive.clone();
+        reach.disk.aside(move || archive.publish_reports(epoch, &[])).await.ok();
+    }
+    if let news @ [_] = &genuine_news(reach, epoch, &[report])[..] {
+        reach.archive.publish_reports(epoch, news);
+    }
 }
 
 /// The claims that the relay lacks, and that a station of the epoch's roster has signed.
@@ -75,10 +81,8 @@ pub async fn fetch(
     let path = reach.path(format!("reports?from={}&to={}&raw=yes", epochs.start(), epochs.end()));
     let answer: Vec<ReportsJson> = reach.services.client.get_json(source, &path).await?;
     let is_history = epochs.end() - epochs.start() > LIVE_EPOCHS;
-    let checks = &reach.services.history_checks;
-    let _permit = if is_history { checks.acquire().await.ok() } else { None };
-    let reach = reach.clone();
-    spawn_blocking(move || record(&reach, epochs, &answer)).await?
+    let (turns, own) = (is_history.then_some(&*reach.services.history_checks), reach.clone());
+    reach.disk.in_turn(turns, reach.disk.aside(move || record(&own, epochs, &answer))).await?
 }
 
 fn record(
@@ -119,7 +123,7 @@ pub async fn keep_saving(reach: Arc<Reach>) {
             _ = timeout(SAVE_EVERY, changes.changed()) => Archive::save_reports,
         };
         let archive = reach.archive.clone();
-        let Ok(saved) = spawn_blocking(move || save(&archive)).await else { return };
+        let Ok(saved) = reach.disk.aside(move || save(&archive)).await else { return };
         let warning = saved.err().map(|error| format!("reports are not being kept: {error}"));
         let earlier = std::mem::replace(&mut *lock(&reach.unsaved), warning.clone());
         if let (Some(warning), None) = (warning, earlier) {

@@ -101,6 +101,12 @@ impl Archive {
         held.arrivals.send_replace(());
     }
 
+    /// If not, [`Archive::reports`] and [`Archive::publish_reports`] may read the disk.
+    pub fn has_reports_in_memory(&self, epoch: Epoch) -> bool {
+        let scale = self.scale_at(epoch);
+        lock(&self.held_reports().recent).get(&epoch).is_some_and(|it| it.scale == scale)
+    }
+
     /// Writes verified reports of a past epoch to the files.
     pub fn record_reports(&self, epoch: Epoch, reports: &[SignedReport]) -> Result<(), StoreError> {
         if lock(&self.held_reports().recent).contains_key(&epoch) {
