@@ -198,5 +198,12 @@ def test_a_new_witness_is_healthy_soon_after_a_recovery(tmp_path: Path) -> None:
         basin.command("recover", "--out=w1,w2", "--in=w5,w6", "--yes")
         basin.reread_cluster()
         wait_for("a reading", lambda: basin.next_outcome()["status"] == "signed")
-        wait_for("its health", lambda: status_of(basin.url("/healthz", "w5")) == 200)
-        assert status_of(basin.url("/v1/reaches/r01/pages/latest", "w5")) == 503
+        readings: set[int] = set()
+
+        def is_healthy() -> bool:
+            readings.add(get_json(basin.url("/v1/reaches/r01/latest", "w5"))["epoch"])
+            return status_of(basin.url("/healthz", "w5")) == 200
+
+        wait_for("its health", is_healthy)
+        # It takes six, and an epoch among them may be settled late. The page takes 24 at least.
+        assert len(readings) <= 12

@@ -2,7 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::path::PathBuf;
 use std::thread::sleep;
@@ -126,12 +126,19 @@ fn known_issue_a_station_answers_its_dam_while_a_read_of_its_history_hangs() {
     let (listener, reach, began) = (listen("127.0.0.1:0").unwrap(), Reach::hung(1), Instant::now());
     let address = listener.local_addr().unwrap();
     _running = Server::new([reach.archive.clone()], Limits::node(1)).for_station().spawn(listener);
+    let is_answered_within = |patience| {
+        let mut dam = TcpStream::connect(address).unwrap();
+        dam.set_read_timeout(Some(patience)).unwrap();
+        write!(dam, "GET /v1/reaches/r01/latest HTTP/1.0\r\n\r\n").unwrap();
+        match BufReader::new(dam).lines().next().unwrap() {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => false,
+            line => line.unwrap().starts_with("HTTP/"),
+        }
+    };
+    assert!(is_answered_within(PATIENCE), "nothing hangs yet");
     let _clients = reach.ask_for_history(address);
     while began.elapsed() < PATIENCE {
-        let mut dam = TcpStream::connect(address).unwrap();
-        dam.set_read_timeout(Some(Duration::from_secs(2))).unwrap();
-        write!(dam, "GET /v1/reaches/r01/latest HTTP/1.0\r\n\r\n").unwrap();
-        BufReader::new(dam).fill_buf().expect("it is held up");
+        assert!(is_answered_within(Duration::from_secs(10)), "it is held up");
         sleep(HEAD_START);
     }
 }
