@@ -19,4 +19,4 @@ A stage can still be too low. To the tables, a zero that is raised at 20 gauges 
 
 **Tests.** `dead_gauges_put_no_converted_stage_too_high`, `converted_stages_follow_a_zero_that_is_corrected_in_several_lists`, `the_readings_around_a_calibration_lower_a_stage_but_lift_none_above_the_median`.
 
-**Cost.** Liars who raise the readings before a calibration now lower its stages by as much. Those who lower them can raise a stage by one gauge's step for each station without a table.
+**Cost.** Liars who raise the readings before a calibration now lower its stages by as much. [Bug 762](bug-762-remounted-gauges-moved-a-stage.md) mends what else this fix broke.

@@ -18,12 +18,13 @@ use tokio::sync::Notify;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
+use self::conversion::lower_median;
 pub use self::conversion::{Crossings, converted_mm};
 use self::memory::Memory;
 use crate::reach::Reach;
 use crate::seek::has_all_rosters;
 
-/// Readings that are further from a change of datum may differ by the river's own doing.
+/// Readings that are further from a change of scale may differ by the river's own doing.
 const CROSSING_EPOCHS: u64 = 12;
 /// New stages wait no longer for the disk to give those readings.
 const CROSSING_PATIENCE: Duration = Duration::from_secs(1);
@@ -63,7 +64,7 @@ impl Stages {
             let archive = &reach.archive;
             if let Some(place) = places.remove(&archive.reach()) {
                 let fit = self.convert_place(place, archive, &reach.known_rosters());
-                tasks.spawn(self.clone().ring_after(archive.clone(), fit));
+                tasks.spawn(self.clone().ring_after(Arc::clone(reach), fit));
             } else if archive.doubts_scales() {
                 // A reload has taken it out of the settings.
                 archive.set_process_warnings("stages", Vec::new());
@@ -105,20 +106,22 @@ impl Stages {
     }
 
     /// Rings once the newest reading is on another datum, or anything else that the stages rest on has changed.
-    async fn ring_after(self, archive: Archive, Fit { annex, is_converted, fault }: Fit) {
-        let mut changes = archive.changes();
+    async fn ring_after(self, reach: Arc<Reach>, Fit { annex, is_converted, fault }: Fit) {
+        let (archive, mut changes) = (&reach.archive, reach.archive.changes());
+        let dates = scale_dates(&reach.known_rosters());
         let fits =
             |it: &Annex| it.datum == annex.datum && (!is_converted || it.scale == annex.scale);
         let newest_datum = || archive.roster_at(Epoch::MAX).and_then(|it| it.annex.datum.clone());
         let known_datum = newest_datum();
         loop {
             archive.set_fault("stages", fault.clone().filter(|_| archive.latest().is_some()));
-            if archive.roster_at(latest_epoch(&archive)).is_some_and(|it| !fits(&it.annex)) {
-                timeout(CROSSING_PATIENCE, self.learns_a_crossing(&archive)).await.ok();
+            if archive.roster_at(latest_epoch(archive)).is_some_and(|it| !fits(&it.annex)) {
+                let dates = scale_dates(&reach.known_rosters());
+                timeout(CROSSING_PATIENCE, self.learns_a_crossing(archive, &dates)).await.ok();
                 break;
             }
             if is_converted
-                && (newest_datum() != known_datum || self.learns_a_crossing(&archive).await)
+                && (newest_datum() != known_datum || self.learns_a_crossing(archive, &dates).await)
             {
                 break;
             }
@@ -127,34 +130,39 @@ impl Stages {
         self.outdated.notify_one();
     }
 
-    async fn learns_a_crossing(&self, archive: &Archive) -> bool {
-        let date_before = |epoch: &Epoch| {
-            Some(archive.first_on_the_datum_of(epoch - 1)).filter(|it| (1..*epoch).contains(it))
-        };
+    async fn learns_a_crossing(&self, archive: &Archive, dates: &[Epoch]) -> bool {
         let known = self.memory.of(archive.reach()).crossings;
-        let dates = std::iter::successors(date_before(&Epoch::MAX), date_before);
-        let dates = Vec::from_iter(dates.filter(|it| !known.contains_key(it)));
+        let unknown = dates.windows(3).filter(|it| !known.contains_key(&it[1]));
+        let dates = Vec::from_iter(unknown.map(|it| [it[0], it[1], it[2]]));
         if dates.is_empty() {
             return false;
         }
         let reader = archive.clone();
-        let found = dates.into_iter().filter_map(move |it| Some((it, crossing(&reader, it)?)));
+        let found = dates.into_iter().filter_map(move |it| Some((it[1], crossing(&reader, it)?)));
         let found = spawn_blocking(|| Crossings::from_iter(found)).await.unwrap_or_default();
         self.memory.edit(archive.reach(), |it| it.crossings.extend(found))
     }
 }
 
-/// `None` while an outcome that matters is lacking. Where gauges differ, so do the readings before the date, by
-/// whose reports came first. So it takes their median.
-fn crossing(archive: &Archive, date: Epoch) -> Option<[i32; 2]> {
-    let first = date.saturating_sub(CROSSING_EPOCHS).max(archive.earliest_epoch()?);
+/// Where each scale begins, and where the last ends.
+fn scale_dates(rosters: &Rosters) -> Vec<Epoch> {
+    let changes = rosters.since(0).windows(2).filter(|it| {
+        it[0].annex.scale != it[1].annex.scale || it[0].annex.datum != it[1].annex.datum
+    });
+    [0].into_iter().chain(changes.map(|it| it[1].from_epoch)).chain([Epoch::MAX]).collect()
+}
+
+/// Between the scales that these dates bound. `None` while an outcome that matters is lacking.
+///
+/// Where gauges differ, so do the readings before the date, by whose reports came first. So it takes their median,
+/// unless the river has fallen since.
+fn crossing(archive: &Archive, [start, date, end]: [Epoch; 3]) -> Option<[i32; 2]> {
+    let first = date.saturating_sub(CROSSING_EPOCHS).max(start).max(archive.earliest_epoch()?);
     let before: Vec<_> = (first..date).map(|it| archive.outcome(it)).collect::<Option<_>>()?;
-    let mut before_mm = Vec::from_iter(before.into_iter().filter_map(Outcome::level_mm));
-    before_mm.sort_unstable();
-    let median_mm = *before_mm.get(before_mm.len().saturating_sub(1) / 2)?;
-    let mut after =
-        (date..date.saturating_add(CROSSING_EPOCHS)).map_while(|it| archive.outcome(it));
-    Some([median_mm, after.find_map(Outcome::level_mm)?])
+    let mut levels_mm = Vec::from_iter(before.into_iter().filter_map(Outcome::level_mm));
+    let before_mm = levels_mm.last().copied().min(lower_median(&mut levels_mm))?;
+    let end = date.saturating_add(CROSSING_EPOCHS).min(end);
+    Some([before_mm, (date..end).map_while(|it| archive.outcome(it)).find_map(Outcome::level_mm)?])
 }
 
 fn latest_epoch(archive: &Archive) -> Epoch {

@@ -8,7 +8,10 @@ use std::collections::BTreeMap;
 use basin_protocol::roster::Rosters;
 use basin_reading::{Datum, Epoch, NodeKey, Roster};
 
-/// The levels that were signed just before and just after each change of datum, by its date.
+/// A reading cannot tell tables apart that differ by less at its level.
+const ALIKE_MM: u32 = 50;
+
+/// The levels that were signed just before and just after each change of scale, by its date.
 pub type Crossings = BTreeMap<Epoch, [i32; 2]>;
 
 /// The level that the reach would sign in epoch `to`, were the river as it was at this level in the earlier
@@ -16,21 +19,43 @@ pub type Crossings = BTreeMap<Epoch, [i32; 2]>;
 pub fn converted_mm(
     rosters: &Rosters,
     crossings: &Crossings,
-    mut level_mm: i32,
+    level_mm: i32,
     [from, to]: [Epoch; 2],
 ) -> Option<i32> {
-    let mut gauges_mm = BTreeMap::new();
+    let mut level = Level::at(level_mm);
     let steps = rosters.since(rosters.at(from).generation).windows(2);
     for pair in steps.take_while(|it| it[1].from_epoch <= to) {
         let step = Step { rosters, before: &pair[0], after: &pair[1] };
+        let crossing = crossings.get(&step.after.from_epoch);
         if !Datum::are_same(step.before.annex.datum.as_ref(), step.after.annex.datum.as_ref()) {
-            level_mm = step.on_a_new_datum(level_mm, crossings.get(&step.after.from_epoch))?;
-            gauges_mm.clear();
+            level = Level::at(step.on_a_new_datum(level.mm(), crossing)?);
         } else if step.before.annex.tables != step.after.annex.tables {
-            level_mm = step.on_the_same_datum(level_mm, &mut gauges_mm);
+            step.on_the_same_datum(&mut level, crossing);
         }
     }
-    Some(level_mm)
+    Some(level.mm())
+}
+
+/// A level on one datum, and where later tables may have taken it.
+struct Level {
+    first_mm: i32,
+    /// Each gauge carries it through its own tables, so it does not matter how those were put into lists.
+    gauges_mm: BTreeMap<NodeKey, i32>,
+    /// This falls with the gauges' median, and rises to that only once it has risen at every gauge.
+    by_tables_mm: i32,
+    /// This jumps with the readings, which a corrected zero moves, and a few remounted gauges do not.
+    by_readings_mm: i32,
+}
+
+impl Level {
+    fn at(mm: i32) -> Self {
+        Self { first_mm: mm, gauges_mm: BTreeMap::new(), by_tables_mm: mm, by_readings_mm: mm }
+    }
+
+    /// A rise takes the tables' word too, since the readings also jump if most gauges are remounted at once.
+    fn mm(&self) -> i32 {
+        self.by_readings_mm.min(self.by_tables_mm.max(self.first_mm))
+    }
 }
 
 /// From one roster to the next.
@@ -75,29 +100,50 @@ impl Step<'_> {
     }
 
     /// The readings on both sides show how far gauges that did not count have put the tables' median off. Liars
-    /// may have moved those too, so they take no level above what that median can be, or below every gauge's.
+    /// may have moved those too, so they only lower a level, and not below every gauge's.
     fn on_a_new_datum(&self, level_mm: i32, crossing: Option<&[i32; 2]>) -> Option<i32> {
         let error_mm = crossing.and_then(|&[before_mm, after_mm]| {
-            Some(after_mm.saturating_sub(self.by_the_tables(before_mm)?))
+            Some(after_mm.saturating_sub(self.by_the_tables(before_mm)?).min(0))
         });
         let mended_mm = self.by_the_tables(level_mm)?.saturating_add(error_mm.unwrap_or(0));
-        let levels_mm = self.at_each_gauge(level_mm);
-        let possible_mm = || levels_mm.iter().flatten().take(levels_mm.len() / 2 + 1);
-        Some(mended_mm.clamp(*possible_mm().min()?, *possible_mm().max()?))
+        Some(mended_mm.max(self.at_each_gauge(level_mm).into_iter().flatten().next()?))
     }
 
-    /// Each gauge carries the level through its own tables, so it does not matter how those were put into lists.
-    /// The level falls with the gauges' median. It rises only once it has risen at every gauge, as it does for a
-    /// corrected zero and not for remounted gauges.
-    fn on_the_same_datum(&self, level_mm: i32, gauges_mm: &mut BTreeMap<NodeKey, i32>) -> i32 {
-        let carry =
-            |it: &NodeKey| Some((*it, self.at_gauge(it, *gauges_mm.get(it).unwrap_or(&level_mm))?));
-        *gauges_mm = self.stations().filter_map(carry).collect();
-        let mut levels_mm = Vec::from_iter(gauges_mm.values().copied());
-        levels_mm.sort_unstable();
-        match levels_mm.get(levels_mm.len().saturating_sub(1) / 2) {
-            Some(&median_mm) if median_mm < level_mm || level_mm < levels_mm[0] => median_mm,
-            _ => level_mm,
+    fn on_the_same_datum(&self, level: &mut Level, crossing: Option<&[i32; 2]>) {
+        let (earlier, tables_mm) = (std::mem::take(&mut level.gauges_mm), level.by_tables_mm);
+        let mut shifts_mm = Vec::new();
+        for station in self.stations() {
+            let before_mm = *earlier.get(station).unwrap_or(&tables_mm);
+            if let Some(after_mm) = self.at_gauge(station, before_mm) {
+                level.gauges_mm.insert(*station, after_mm);
+                shifts_mm.push(after_mm.saturating_sub(before_mm));
+            }
         }
+        let mut levels_mm = Vec::from_iter(level.gauges_mm.values().copied());
+        if let Some(median_mm) = lower_median(&mut levels_mm)
+            && (median_mm < tables_mm || tables_mm < levels_mm[0])
+        {
+            level.by_tables_mm = median_mm;
+        }
+        // It moves with the gauges whose tables best explain the readings. The rest is the river's doing.
+        let jump_mm = crossing.and_then(|&[before_mm, after_mm]| {
+            let off_mm = |station| Some(self.at_gauge(station, before_mm)?.abs_diff(after_mm));
+            let stations = self.stations().filter(|it| level.gauges_mm.contains_key(it));
+            let offs = Vec::from_iter(
+                stations.zip(shifts_mm).filter_map(|(it, mm)| Some((off_mm(it)?, mm))),
+            );
+            let near_mm = offs.iter().min()?.0.saturating_add(ALIKE_MM);
+            let mut alike_mm =
+                Vec::from_iter(offs.iter().filter(|it| it.0 <= near_mm).map(|it| it.1));
+            lower_median(&mut alike_mm)
+        });
+        let jump_mm = jump_mm.unwrap_or(level.by_tables_mm.saturating_sub(tables_mm));
+        level.by_readings_mm = level.by_readings_mm.saturating_add(jump_mm);
     }
+}
+
+/// Sorts them too.
+pub fn lower_median(levels_mm: &mut [i32]) -> Option<i32> {
+    levels_mm.sort_unstable();
+    levels_mm.get(levels_mm.len().saturating_sub(1) / 2).copied()
 }

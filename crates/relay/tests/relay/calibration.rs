@@ -112,18 +112,36 @@ async fn converted_stages_follow_a_zero_that_is_corrected_in_several_lists() {
 
 #[tokio::test]
 async fn the_readings_around_a_calibration_lower_a_stage_but_lift_none_above_the_median() {
-    // Without a table, the six gauges that show least may have counted or not.
     for (gauges, off_mm, moved_mm) in [
         (1..=30, -200, -200),
         (1..=30, 200, 0),
         (1..=30, -9000, -600),
-        (1..=24, 0, 0),
-        (1..=24, -120, -120),
+        (1..=24, 0, -240),
+        (1..=24, -300, -300),
     ] {
         let mut rig = with_stages();
         calibrate_some(&mut rig, 10, gauges, ZERO_MM);
         let stage_mm = stage_in(&rig, 10, Some([1000, ZERO_MM + 1000 + off_mm]));
         assert_eq!(stage_mm, Some(ZERO_MM + 3000 + moved_mm));
+    }
+}
+
+#[tokio::test]
+async fn the_readings_tell_gauges_that_are_remounted_in_turn_from_a_corrected_zero() {
+    for (by_mm, jumps_mm, moved_mm) in [
+        (500, [9, 0, -9], 0),
+        (-500, [0, -9, 0], 0),
+        (500, [0, 490, 0], 500),
+        (-500, [0, -490, 9], -500),
+    ] {
+        let (mut rig, mut crossings) = (with_stages(), Crossings::new());
+        calibrate(&mut rig, 10);
+        for ((first, jump_mm), epoch) in [1, 11, 21].into_iter().zip(jumps_mm).zip(20..) {
+            calibrate_some(&mut rig, epoch, first..=first + 9, ZERO_MM + by_mm);
+            crossings.insert(epoch, [ZERO_MM, ZERO_MM + jump_mm]);
+        }
+        let stage_mm = converted_mm(&rig.rosters, &crossings, 3000, [0, 99]);
+        assert_eq!(stage_mm, Some(ZERO_MM + 3000 + moved_mm), "{jumps_mm:?}");
     }
 }
 
