@@ -259,7 +259,8 @@ def test_the_list_of_reports_has_a_reading_that_the_first_relay_denies(basin, tm
     ):
         subprocess.run([BASIN, "enrol", desk, "--relays", f"{one},{other}"], check=True)
         listed = subprocess.check_output([BASIN, "reports", desk, "--keys", basin.directory])
-    rows = csv.DictReader(listed.decode().splitlines())
+    rows = list(csv.DictReader(listed.decode().splitlines()))
+    assert any(it["reading_status"] == "signed" for it in rows)
     denied = {int(it["epoch"]) for it in rows if it["reading_status"] == "missed"}
     assert not denied & dict(signed(basin, basin.latest()["epoch"])).keys()
 

@@ -15,7 +15,8 @@
 | The last reading before the date | Built. Six gauges 100 mm apart signed 3,200 or 3,300 by whose reports came first, and a stage came out 100 mm low |
 | **The median of 12 epochs before, and never above what the tables' median can be** | Chosen |
 
-A stage can still be too low. To the tables, a zero that is raised at 20 gauges looks like 20 gauges that are remounted, and no reading tells liars from dead gauges.
+Without readings near the date, dead gauges can still put a stage too high. Taking the lowest gauge's value then would put every stage 1.5 m too low on a sound reach that is calibrated before it signs.
+A stage can also be too low. To the tables, a zero that is raised at 20 gauges looks like 20 gauges that are remounted, and no reading tells liars from dead gauges.
 
 **Tests.** `dead_gauges_put_no_converted_stage_too_high`, `converted_stages_follow_a_zero_that_is_corrected_in_several_lists`, `the_readings_around_a_calibration_lower_a_stage_but_lift_none_above_the_median`.
 

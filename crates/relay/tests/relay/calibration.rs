@@ -152,7 +152,9 @@ async fn known_issue_converted_stages_follow_a_zero_that_is_raised_at_most_gauge
     let mut rig = with_stages();
     calibrate(&mut rig, 10);
     calibrate_some(&mut rig, 20, 1..=20, ZERO_MM + 500);
-    assert_eq!(stage_in(&rig, 20, None), Some(ZERO_MM + 3500), "the stage is too low");
+    let stage_mm = stage_in(&rig, 20, None).unwrap() - ZERO_MM;
+    assert!((3000..=3500).contains(&stage_mm));
+    assert_eq!(stage_mm, 3500, "the stage is too low");
 }
 
 /// The ten gauges that show least are dead, and the reach is not signing when it is calibrated.
@@ -161,7 +163,25 @@ async fn known_issue_converted_stages_follow_a_zero_that_is_raised_at_most_gauge
 async fn known_issue_dead_gauges_move_no_stage_though_no_reading_is_near_the_calibration() {
     let mut rig = with_stages();
     calibrate(&mut rig, 10);
-    assert_eq!(stage_in(&rig, 10, None), Some(ZERO_MM + 2800), "the stage is too high");
+    let stage_mm = stage_in(&rig, 10, None).unwrap() - ZERO_MM;
+    assert!((2800..=3000).contains(&stage_mm));
+    assert_eq!(stage_mm, 2800, "the stage is too high");
+}
+
+/// All agree at 1 m, where the reach is calibrated. The ten that show least at 3 m are dead.
+#[tokio::test]
+#[should_panic(expected = "the stage is too high")]
+async fn known_issue_dead_gauges_that_differ_only_in_a_flood_move_no_stage() {
+    let mut rig = with_stages();
+    let tables = (1..=30).map(|number| {
+        let points = vec![(1000, 1000), (3000, 3000 + 40 * (i32::from(number) - 16))];
+        (identity(number).key(), Table::try_from(points).ok())
+    });
+    let (datum, tables) = ("NAVD88".to_owned().try_into().ok(), tables.collect());
+    rig.amend(10, Calibration { datum, tables, ..Calibration::default() }.into());
+    let stage_mm = stage_in(&rig, 10, Some([1000; 2])).unwrap();
+    assert!((2800..=3000).contains(&stage_mm));
+    assert_eq!(stage_mm, 2800, "the stage is too high");
 }
 
 /// The ten gauges that show least are dead, so the eleventh gives the median.

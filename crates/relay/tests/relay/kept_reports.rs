@@ -289,6 +289,8 @@ async fn reports_and_vouchers_outlast_the_absence_of_every_relay() {
     // A witness whose disk is short of room keeps only a day's.
     if witness.disk().is_some_and(|it| it.free_bytes > (it.size_bytes / 4 * 3).min(20 << 30)) {
         until_holding(&relay, too_old, 27).await;
+    } else {
+        eprintln!("NOT CHECKED: this disk is too full to keep reports for over a day");
     }
     eventually("it deletes the old ones", async || !is_saved(too_old)).await;
     until_holding(&relay, epoch, 27).await;
