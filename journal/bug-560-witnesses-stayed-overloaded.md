@@ -30,4 +30,4 @@ Behind narrow links, with stations 60 ms away, four reaches lost one or two epoc
 
 **Cost.** A dead station's connection stays in a witness's memory. Where only one end has kept a connection, the dial takes a round trip more. An overloaded witness leaves an epoch `unknown` until it next begins one of that reach. At this load the return still takes three or four epochs, where two are promised.
 
-**Still open.** The finder's script failed three runs of three on the fixed code, on a busy machine. In two, most reaches were still late after 14 epochs.
+**Still open.** The finder's script failed three runs of three on the fixed code, on a busy machine. In two, most reaches were still late after 14 epochs. [Bug 722](bug-722-shed-epochs-were-not-missed-in-time.md) found the cause of that.

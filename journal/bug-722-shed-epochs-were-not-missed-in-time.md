@@ -16,7 +16,8 @@ A witness that has postponed an epoch asks for recent outcomes once a period (L7
 | Before | 0 4 5 5 4 4 5 |
 | After, two runs | 5 16 16 16 16 16 16, and 11 16 16 16 16 16 16 |
 
-The two changes were not measured apart.
+The two changes were not measured apart. The finder's script itself then passed three runs, and a fourth ended in an error of the script. Every reach was on time from the first, second and fourth epoch after the cut.
+So at this load the return can still take longer than the two epochs that are promised. What is left is the burst: resent packets, and handshakes for a fifth of the connections, whose fetches were under way as they fell silent.
 
 **Tests.** `c1_a_busy_witness_prevotes_…` and `l7_a_busy_witness_asks_…`.
 

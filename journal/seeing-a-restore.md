@@ -18,4 +18,7 @@ A witness with such a mark is not said to have forgotten anything. It only waits
 Of two that were put back, every later record has the vote of one, and one that waits is enough.
 
 **What is left.** A restore is not seen if no node that answers knows a record from after the copy. Nor is a station's. Those nodes then see just what they would after a move during a blackout, beside 14 silent stations and a silent witness.
-There they must vote. Only the first three options would mend it, and each gives up a promise within the bounds for one beyond them.
+There they must vote. So such nodes can call a signed epoch `missed` until a signer is back.
+The test of the file's times did prevent that for copies of files, and the first two options would for images too. Each gives up a promise within the bounds for one beyond them.
+
+More proofs would narrow it, and were not built: a witness's own later vote in a permit or in a proof of `missed`, and a station's own later report. None helps while all who hold such a proof are away.

@@ -55,6 +55,7 @@ Each test is expected to fail, and its name begins with `known_issue_` and the w
 |---|---|---|---|
 | The key or a share is lost | The whole disks of two witnesses, and of 15 stations or that one | Forced for 16 stations, wire for 15: [case 8](limits-checked.md) | `the_key_outlives_the_disks`, `a_share` |
 | A saved reading is `unknown` | All who hold it are away | Forced: no node that is up has it, or can sign it | `a_saved_reading` |
+| The same, and pages wait | Every station and witness has lost it | Forced, unless a relay has it: [argument](waits-that-stay.md) | `readings_that_every_node` |
 | The same | Thousands of old epochs are asked of a metered station | Choice: [bug 117](bug-117-one-wanted-epoch.md) | `a_metered_station` |
 | A nonce signs twice | A copy of a station's memory is resumed | Wire, with another way of signing: [bug 62](bug-62-resumed-copies.md), [case 7](limits-checked.md) | `a_copy_of_a_stations_memory` |
 | The future is signed or missed | Most clocks start ahead, or drift together | Forced: [case 10](limits-checked.md) | `clocks_that_all_start_ahead`, `witnesses_that_drift` |

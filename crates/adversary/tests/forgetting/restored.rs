@@ -54,3 +54,44 @@ fn c5_restored_witnesses_wait_until_all_have_answered_once_or_they_are_vouched_f
     (5..7).for_each(|id| world.vouch_for(id));
     assert!(makes_a_page(&mut world));
 }
+
+/// No record is later than the backup, so this cannot be told from a move beside four dead stations.
+#[test]
+#[should_panic(expected = "they call a signed epoch missed")]
+fn known_issue_witnesses_and_signers_that_are_restored_deny_no_reading() {
+    let (mut world, epoch) = signers_on_old_disks(Loss::Snapshot);
+    world.run_epochs(4);
+    (0..2).chain(10..14).for_each(|id| world.restart(id));
+    let last = world.run_epochs(8).end - 1;
+    let at_first = deniers(&world, epoch);
+    assert!(world.level_mm(last).is_some());
+    world.heal();
+    world.run_epochs(Page::EPOCHS + 12);
+    assert!(world.node(6).disk.page(epoch).is_some_and(|it| it.page.has_reading(epoch)));
+    assert_eq!(at_first, [0; 0], "they call a signed epoch missed");
+}
+
+/// Every node loses a signed epoch, which none may then deny. Returns whether pages go on.
+fn all_lose_a_reading(loss: Loss) -> (World, bool) {
+    let mut world = World::signing(Plan::of(5, 4));
+    let backup = copies(&world, &Vec::from_iter(0..9));
+    let epoch = world.run_epochs(4).start + 1;
+    (0..9).for_each(|id| world.crash(id));
+    backup.into_iter().for_each(|(id, copy)| world.restart_after(id, loss, copy));
+    let has_a_page = makes_a_page(&mut world);
+    assert_eq!(deniers(&world, epoch), [0; 0], "they call a signed epoch missed");
+    (world, has_a_page)
+}
+
+#[test]
+fn c5_nodes_that_are_all_emptied_deny_no_reading() {
+    all_lose_a_reading(Loss::Emptied);
+}
+
+#[test]
+#[should_panic(expected = "pages have stopped")]
+fn known_issue_readings_that_every_node_has_lost_stop_no_page() {
+    let (world, has_a_page) = all_lose_a_reading(Loss::PutBack);
+    assert!(world.level_mm(world.epoch() - 1).is_some());
+    assert!(has_a_page, "pages have stopped");
+}
