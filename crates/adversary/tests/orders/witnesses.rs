@@ -263,3 +263,19 @@ fn o5_a_move_waits_for_a_working_quorum_whatever_else_waits() {
         assert!(world.run_until(2 * MINUTE_MS, |it| it.generation() == 1));
     }
 }
+
+#[test]
+#[should_panic(expected = "the move is enacted")]
+fn known_issue_a_move_waits_for_right_clocks_beside_a_dead_witnesss_removal_too() {
+    let mut world = World::signing(Plan::of(5, 7));
+    world.switch_off(C);
+    slow_clock(&mut world);
+    world.run_epochs(6);
+    let steps = [move_of_b(&world), Change::RemoveWitness(world.node(C).member.key)];
+    let list =
+        Order::List(world.sign_list(steps.map(Step::from).into(), [].into(), 60 * MINUTE_MS));
+    world.hand_in(&list);
+    world.run_epochs(12);
+    let is_first = matches!(world.steps()[0], StepState::Enacted { generation: 1, .. });
+    assert!(!is_first, "the move is enacted");
+}
