@@ -137,9 +137,12 @@ async fn others_since(
         (Client::new(REQUEST_TIMEOUT), format!("{RESTARTS_PATH}?names={}", claimed.join(",")));
     let asked_ms = began.elapsed().as_millis();
     let ask = async |(name, server): (&String, &String)| {
-        let answer = client.post(server, &path, Default::default()).await;
-        let ages_ms = answer.and_then(|it| it.success()?.json());
-        let ages_ms = ages_ms.unwrap_or_else(|_| BTreeMap::from([(name.clone(), 0_u128)]));
+        let ages_ms = match client.post(server, &path, Default::default()).await {
+            // Wire format 10 keeps no claims, and the desk has this program before it orders the change.
+            Ok(answer) if answer.status == 404 => Some(BTreeMap::new()),
+            answer => answer.and_then(|it| it.success()?.json()).ok(),
+        };
+        let ages_ms = ages_ms.unwrap_or_else(|| [(name.clone(), 0_u128)].into());
         ages_ms.into_iter().filter(|(_, age_ms)| *age_ms < asked_ms).map(|(name, _)| name)
     };
     join_all(BTreeSet::from_iter(asked).into_iter().map(|it| ask(it)))
