@@ -8,6 +8,6 @@
 
 **Fix.** The slot alone decides, if the mark names the round of a lock on the log. The time still counts where a loss or a recovery has reset that part of the mark.
 
-**Tests.** `c5_restored_witnesses_wait_until_…`.
+**Tests.** `c5_witnesses_notice_a_restore_though_…`.
 
 The test now also needs a pinned key, since a founder that is emptied before it has one does not go by the copy of its mark. That is by reading: a simulated founding went on either way.

@@ -44,15 +44,27 @@ fn c5_restored_witnesses_wait_until_all_have_answered_once_or_they_are_vouched_f
     world.crash(8);
     (5..8).for_each(|id| world.restart(id));
     assert!(makes_a_page(&mut world));
-    // Nor does it hide the restore that they have run a while without hearing of the log.
-    world.partition(&[5, 6], &[0, 1, 2, 3, 4, 7]);
     restore(&mut world, &backup[..2]);
-    world.run_epochs(3);
-    (5..7).for_each(|id| world.restart(id));
-    world.heal_network();
     assert!(!makes_a_page(&mut world));
     (5..7).for_each(|id| world.vouch_for(id));
     assert!(makes_a_page(&mut world));
+}
+
+/// They save their marks meanwhile, as they mark epochs missed.
+#[test]
+fn c5_witnesses_notice_a_restore_though_they_restart_before_they_hear_of_the_log() {
+    let mut world = World::signing(Plan::of(5, 4));
+    world.run_epochs(2);
+    let backup = copies(&world, &[5, 6, 7]);
+    world.crash(8);
+    assert!(makes_a_page(&mut world));
+    world.isolate(&[5, 6, 7]);
+    restore(&mut world, &backup);
+    world.run_epochs(6);
+    (5..8).for_each(|id| world.restart(id));
+    world.heal_network();
+    world.run_epochs(6);
+    assert!(world.warns(5, "put back from an old copy"));
 }
 
 /// No record is later than the backup, so this cannot be told from a move beside four dead stations.
