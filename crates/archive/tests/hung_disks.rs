@@ -69,6 +69,12 @@ impl Reach {
         };
         leaves.map(ask).into()
     }
+
+    fn expect_its_history(&self, server: SocketAddr) {
+        for (socket, word) in self.ask_for_history(server) {
+            assert!(BufReader::new(socket).lines().any(|line| line.unwrap().contains(word)));
+        }
+    }
 }
 
 impl Drop for Reach {
@@ -89,9 +95,26 @@ fn clients_get_the_history_of_a_reach_while_that_of_others_hangs() {
     _running = Server::new(archives, Limits::node(32)).spawn(listener).unwrap();
     let _crowd = Vec::from_iter((0..20).map(|it| reaches[it % 2].ask_for_history(address)));
     sleep(HEAD_START);
-    for (socket, word) in reaches[2].ask_for_history(address) {
-        assert!(BufReader::new(socket).lines().any(|line| line.unwrap().contains(word)));
-    }
+    reaches[2].expect_its_history(address);
+}
+
+#[test]
+fn streams_go_on_while_the_proof_of_another_reachs_last_epoch_hangs() {
+    let _running;
+    let (mut hung, sound, missed) =
+        (Reach::sound(1), Reach::sound(2), SCHEDULE.epoch_at(now_ms()) - 1);
+    hung.archive.record(&[(missed, Outcome::Missed)]).unwrap();
+    hung.file.set_file_name(format!("v2-{:010}.missed", missed / 256));
+    mkfifoat(CWD, &hung.file, Mode::RWXU).unwrap();
+    let listener = listen("127.0.0.1:0").unwrap();
+    let (address, archives) =
+        (listener.local_addr().unwrap(), [&hung, &sound].map(|it| it.archive.clone()));
+    _running = Server::new(archives, Limits::node(32)).spawn(listener).unwrap();
+    let (mut follower, after) = (TcpStream::connect(address).unwrap(), missed - 1);
+    write!(follower, "GET /v1/reaches/r01/stream?rosters_after=0&after={after} HTTP/1.0\r\n\r\n")
+        .unwrap();
+    sleep(HEAD_START);
+    sound.expect_its_history(address);
 }
 
 #[test]
