@@ -11,3 +11,5 @@
 **Tests.** `a_number_is_what_the_files_reader_would_show`, `the_later_rows_of_an_epochs_reports_are_checked_too`, `a_time_and_a_rosters_text_are_checked_wherever_they_stand`.
 
 **Cost.** A file with semicolons cannot write `3,412` for 3412.
+
+**Found later,** by an independent test of this fix: it refused `None`, `0` or `-` in an empty signature cell. A cell of up to eight bytes now counts as empty there. Test: `a_missed_epoch_may_have_a_filler_…`.

@@ -10,4 +10,4 @@
 
 **Tests.** `a_hydrograph_or_a_download_with_gaps_sends_the_cache_on`.
 
-**Cost.** Four more requests, if both relays have a gap.
+**Cost.** Four more requests, if both relays have a gap. If one has a gap and the other answers 503, the hydrograph is a 503, as the API's histories are. An independent test found that. It stays, since a chart without the flood is worse.

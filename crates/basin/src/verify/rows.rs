@@ -23,6 +23,7 @@ const CHUNK_BYTES: usize = 1 << 19;
 const CHECKED_COLUMNS: &str = "reach epoch time_ms time status level_mm signature bound_mm station \
     reading_mm reading_signature reading_status voucher scale";
 const NUMBERS: [&str; 6] = ["epoch", "time_ms", "level_mm", "bound_mm", "reading_mm", "scale"];
+const LONGEST_FILLER_BYTES: usize = 8;
 const NO_HEADER: &str =
     "it is not JSON, and no row from line 1 on is a header with `epoch` and `signature`";
 
@@ -215,6 +216,11 @@ impl Row {
         has_value(cell).then_some(cell)
     }
 
+    /// Programs fill an empty cell with a short mark of their own, such as `None`, `0` or `-`.
+    fn has_signature(&self, column: &str) -> bool {
+        self.text(column).is_some_and(|it| it.len() > LONGEST_FILLER_BYTES)
+    }
+
     fn needed(&self, column: &str) -> Result<&str> {
         self.text(column).with_context(|| format!("it has no `{column}`"))
     }
@@ -281,7 +287,7 @@ impl Row {
             _ if self.text("level_mm").is_some() => {
                 bail!("it has a level, but is not marked signed")
             }
-            _ if self.text("signature").is_some() => {
+            _ if self.has_signature("signature") => {
                 bail!("it has a signature, but is not marked signed")
             }
             "missed" => Verdict::Missed,
@@ -293,7 +299,7 @@ impl Row {
     /// An epoch's first row has the reading's signature, and a roster's first row the voucher.
     fn add_report(&self, listed: &mut Option<Box<ReportsJson>>) -> Result<()> {
         let earlier = listed.as_ref().and_then(|it| it.outcome.signed_reading());
-        let has_its_own = self.text("reading_signature").is_some();
+        let has_its_own = self.has_signature("reading_signature");
         let earlier = earlier.filter(|_| !has_its_own);
         let signature =
             || earlier.map_or_else(|| self.signature("reading_signature"), |it| Ok(it.signature));
@@ -390,6 +396,18 @@ mod tests {
     }
 
     #[test]
+    fn a_missed_epoch_may_have_a_filler_for_its_signature_but_no_signature() {
+        for (cell, is_taken) in
+            [("None", true), ("\\N", true), ("0", true), (&*"A".repeat(88), false)]
+        {
+            let file = format!(
+                "reach,epoch,time_ms,status,level_mm,signature\nr01,1,5000,missed,,{cell}\n"
+            );
+            assert_eq!(claims_in(&file).is_ok(), is_taken, "{cell}");
+        }
+    }
+
+    #[test]
     fn the_later_rows_of_an_epochs_reports_are_checked_too() {
         let (signature, zeros) = (format!("{}==", "A".repeat(86)), "0".repeat(64));
         let voucher = |generation: u64| {
@@ -405,6 +423,7 @@ mod tests {
         let first = format!("{},a,7,{signature},signed,{}", row(), voucher(1));
         for (cells, is_true) in [
             ("#N/A,signed,#N/A".into(), true),
+            ("None,signed,".into(), true),
             (format!("{signature},signed,{}", voucher(1)), true),
             (format!("B{},signed,", &signature[1..]), false),
             (format!(",signed,{}", voucher(2)), false),
