@@ -227,3 +227,23 @@ fn reports_go_after_a_week_and_those_of_a_flood_after_their_own_time() {
         }
     }
 }
+
+/// `latest` is answered on the threads that read every request.
+#[test]
+#[should_panic(expected = "it waits for the disk")]
+fn known_issue_the_latest_reading_of_a_stopped_reach_needs_no_disk() {
+    let rig = Rig::new(Group::unhurried(), 100);
+    let (node, epoch, dir) = (&rig.witnesses[0], rig.first_epoch, tempfile::tempdir().unwrap());
+    node.learn(&rig.rosters);
+    node.archive.keep_reports_in(dir.path(), 30).unwrap();
+    node.record(&[rig.group.reading_of(epoch, 1450)]);
+    node.archive.record_reports(epoch, &doubtful(&rig, epoch)).unwrap();
+    assert_eq!(node.archive.latest().unwrap().bound_mm, Some(450));
+    for file in Vec::from_iter(dir.path().read_dir().unwrap().map(|it| it.unwrap().path())) {
+        std::fs::remove_file(&file).unwrap();
+        assert!(std::process::Command::new("mkfifo").arg(file).status().unwrap().success());
+    }
+    let ((answer, answered), archive) = (std::sync::mpsc::channel(), node.archive.clone());
+    std::thread::spawn(move || answer.send(archive.latest().is_some()));
+    answered.recv_timeout(Duration::from_secs(5)).expect("it waits for the disk");
+}
