@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use basin_archive::Archive;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::{JoinError, spawn_blocking};
 use tokio::time::timeout;
 
@@ -17,7 +17,7 @@ const REST: Duration = Duration::from_secs(2);
 /// A disk that is still faulty fails again within so long, since the sources offer the same again.
 const DOUBT: Duration = Duration::from_secs(5);
 /// Work on the files that takes longer may hang.
-const OVERDUE: Duration = Duration::from_secs(3);
+const OVERDUE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Disk {
@@ -26,6 +26,8 @@ pub struct Disk {
     failed_at: Mutex<Option<Instant>>,
     /// How many pieces of work are overdue.
     overdue: watch::Sender<usize>,
+    /// One of them has ended, so the disk may only be slow.
+    has_moved: Notify,
 }
 
 struct Overdue<'a>(&'a Disk);
@@ -33,6 +35,7 @@ struct Overdue<'a>(&'a Disk);
 impl Drop for Overdue<'_> {
     fn drop(&mut self) {
         self.0.overdue.send_modify(|count| *count -= 1);
+        self.0.has_moved.notify_waiters();
     }
 }
 
@@ -56,13 +59,14 @@ impl Disk {
     pub async fn in_turn<T>(&self, turns: Option<&Semaphore>, work: impl Future<Output = T>) -> T {
         let (mut work, mut overdue) = (pin!(work), self.overdue.subscribe());
         let Some(turns) = turns else { return work.await };
-        let turn = loop {
-            overdue.wait_for(|count| *count == 0).await.ok();
-            let turn = turns.acquire().await;
-            if *overdue.borrow() == 0 {
-                break turn;
-            }
-        };
+        let mut turn = turns.acquire().await;
+        let has_moved = self.has_moved.notified();
+        // On a slow disk some work is always overdue, so it waits only for one piece to end.
+        if *overdue.borrow() > 0 {
+            drop(turn);
+            has_moved.await;
+            turn = turns.acquire().await;
+        }
         tokio::select! {
             done = &mut work => return done,
             _ = overdue.wait_for(|count| *count > 0) => drop(turn),
@@ -128,5 +132,15 @@ mod tests {
             _ = hanging => unreachable!(),
             done = timeout(20 * OVERDUE, sound.in_turn(Some(&turns), async {})) => done.unwrap(),
         }
+    }
+
+    #[tokio::test]
+    async fn a_slow_disk_gets_turns_though_some_work_is_always_overdue() {
+        let (slow, turns) = (Disk::default(), Semaphore::new(1));
+        slow.overdue.send_replace(2);
+        let mut work = pin!(slow.in_turn(Some(&turns), async {}));
+        assert!((&mut work).now_or_never().is_none());
+        drop(Overdue(&slow));
+        assert!(work.now_or_never().is_some());
     }
 }
