@@ -67,7 +67,7 @@ class _Stream(BaseHTTPRequestHandler):
         if self.path.endswith("/voucher"):
             time.sleep(self.server.voucher_delay_s)
             return self.answer(self.server.voucher)
-        if text := self.server.roster_texts.get(self.path.partition("/proofs/roster/")[2]):
+        if text := self.server.roster_texts.get(self.path.partition("/proofs/roster?epoch=")[2]):
             return self.answer({"roster_text": text})
         if nonce := self.path.partition("/present?nonce=")[2]:
             return self.answer(self.server.answers(nonce))

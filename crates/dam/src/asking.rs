@@ -67,7 +67,7 @@ impl Source {
     async fn fetch_saved_annex(&self) -> Option<&VouchedAnnex> {
         let saved = self.saved_bare.as_ref()?;
         if saved.annex.get().is_none() {
-            let path = self.path(&format!("proofs/roster/{}", saved.voucher.from_epoch));
+            let path = self.path(&format!("proofs/roster?epoch={}", saved.voucher.from_epoch));
             let answer = timeout(ROSTER_TIMEOUT, self.client.get_json(&self.address, &path));
             let RosterTextJson { roster_text } = answer.await.ok()?.ok()?;
             saved.annex.set(saved.voucher.annex_in(&roster_text)?).ok();

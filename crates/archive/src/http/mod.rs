@@ -256,7 +256,7 @@ fn router(api: Arc<Api>, further_routes: Router) -> Router {
         .route("/v1/reaches/{reach}/rosters", get(proofs::rosters))
         .route("/v1/reaches/{reach}/voucher", get(proofs::voucher))
         .route("/v1/reaches/{reach}/proofs/key", get(proofs::key))
-        .route("/v1/reaches/{reach}/proofs/roster/{epoch}", get(proofs::roster))
+        .route("/v1/reaches/{reach}/proofs/roster", get(proofs::roster))
         .route("/v1/reaches/{reach}/proofs/missed", get(proofs::missed))
         .route("/v1/reaches/{reach}/proofs/confirmations/{slot}", get(proofs::confirmations))
         .route("/v1/reaches/{reach}/proofs/evidence", get(proofs::evidence))

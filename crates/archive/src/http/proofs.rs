@@ -40,8 +40,13 @@ pub async fn voucher(Reach(archive): Reach) -> Answer {
     Ok(Cache::Seconds(1).on(Json(VoucherWithRosterJson { voucher, roster_text })))
 }
 
+#[derive(Deserialize)]
+pub struct At {
+    epoch: String,
+}
+
 /// For a client that holds the voucher of that epoch's roster, which signs the hash of this text.
-pub async fn roster(Reach(archive): Reach, Path((_, epoch)): Path<(String, String)>) -> Answer {
+pub async fn roster(Reach(archive): Reach, Params(At { epoch }): Params<At>) -> Answer {
     let roster = archive.roster_at(parse_number("the epoch", &epoch)?);
     let roster = roster.ok_or_else(|| Refusal::unavailable("no roster is known yet"))?;
     Ok(Cache::Never.on(Json(RosterTextJson { roster_text: roster.message() })))

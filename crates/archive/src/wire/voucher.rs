@@ -15,7 +15,7 @@ pub struct VoucherWithRosterJson {
     pub roster_text: Option<String>,
 }
 
-/// `/v1/reaches/{reach}/proofs/roster/{epoch}`.
+/// `/v1/reaches/{reach}/proofs/roster?epoch=E`.
 #[derive(Serialize, Deserialize)]
 pub struct RosterTextJson {
     pub roster_text: String,
