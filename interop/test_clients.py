@@ -20,7 +20,7 @@ from playwright.sync_api import sync_playwright
 from support.basin import small_basin
 from support.cache import nginx
 from support.certificate import write_certificate
-from support.dam import GOOD, TIME_UNVERIFIED, run_dam
+from support.dam import GOOD, run_dam
 from support.system import BASIN, ROOT, free_port, get, get_json, program, running, wait_for
 
 
@@ -202,14 +202,8 @@ def test_a_dam_and_watch_follow_a_relay_over_tls(basin, tls, tmp_path):
 
 
 @pytest.mark.parametrize("tls", [-400, 400], indirect=True)
-def test_a_dam_keeps_a_source_whose_certificate_does_not_fit_its_clock(basin, tls, tmp_path):
+def test_a_certificate_outside_its_dates_is_refused(tls):
     url, env = tls
-    with (
-        run_dam(tmp_path / "untrusting", basin.key_pem(), None, [url]) as untrusting,
-        run_dam(tmp_path / "dam", basin.key_pem(), None, [url], env=env) as dam,
-    ):
-        dam.wait_until(quality=GOOD)
-        assert untrusting.block().quality == TIME_UNVERIFIED
     watch = subprocess.run([BASIN, "watch", url], env=env, capture_output=True, timeout=60)
     assert b"certificate" in watch.stderr
 

@@ -1,4 +1,4 @@
-# Bug 755: a dam with a wrong clock lost its `https` sources
+# Bug 755: a dam with a wrong clock lost its `https` sources (open)
 
 **Found by** a review of the documented limits.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The certificate was checked by the machine's clock.
 
-**Fix.** A dam takes a chain that is valid for the name at any time. It sends no secret, and checks all that it gets by the reach's key. The witnesses' time would not do, since it comes through those sources. Other clients still go by their clocks.
+**Tried, and undone.** A dam took a chain that was valid at any time, since it sends no secret and checks all that it gets by the reach's key. That worked, with a verifier of 92 lines.
+But the holder of an expired certificate could then pose as the source to every dam, and withhold readings, where the released documents say that dates are checked. An operator who wants no such check can already list a `host:port` source.
+The witnesses' time would not do, since it comes through those sources.
 
-**Tests.** `test_a_dam_keeps_a_source_whose_certificate_does_not_fit_its_clock`.
-
-**Cost.** Whoever has the key of an expired certificate can pose as that source to a dam, and withhold readings.
+**Tests.** `test_a_certificate_outside_its_dates_is_refused` keeps the check.

@@ -29,7 +29,7 @@ const MAX_ANSWERS: usize = 16;
 impl Source {
     /// Asks at once, each minute, after each failure, and whenever the dam signals a doubt.
     pub async fn keep_asking(self, mut doubts: watch::Receiver<()>) {
-        let (client, mut logged) = (Client::without_a_clock(ANSWER_TIMEOUT), None::<Instant>);
+        let (client, mut logged) = (Client::new(ANSWER_TIMEOUT), None::<Instant>);
         loop {
             doubts.mark_unchanged();
             let asked = self.ask(&client).await;

@@ -15,7 +15,6 @@
 pub mod audit;
 pub mod bridge;
 mod budget;
-mod certificates;
 pub mod client;
 mod config;
 mod daemon;
