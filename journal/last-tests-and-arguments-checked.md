@@ -29,3 +29,8 @@ These stood:
 
 No flaw was found in the other arguments on stolen keys, or in those on gauges. Most of those were judged by their reasoning alone.
 Twenty of the index's 47 rows say choice or wire. Those show a price, and not that no fix exists.
+
+## Since that reading
+
+The test of restored nodes is back, as an expected failure. The tests in `calibration.rs` bound their errors, the list of reports must have a reading, and bug 757's check cannot be skipped in CI.
+The entry on restores was corrected, and bug 762 replaced the conversion on one datum. Bug 841 still has no test. Nobody has checked these later changes.

@@ -15,3 +15,12 @@ Each recorder stalled over 700 times, for up to 2.2 to 6.1 s. In the quiet run i
 That the slow test missed its epoch for want of the processor is inferred, and was not measured.
 
 **The safeguards.** Where it was traced, a later rule also stopped the attack, or the test's assertion matched something else. 23 of the 25 now fail a test, and [two are left](removed-safeguards.md#removals-that-no-test-notices).
+
+## Repeated runs, at or just after `ee046f12`
+
+| Run | Result |
+|---|---|
+| `test_a_witness_that_lies_about_the_present_changes_no_answer`, ten at once on three cores | 60 of 60 passed. At `5c9e514c`, 3 of 60 failed |
+| The node's driver test, up to 60 at once, and 120 of those runs beside 12 busy loops on one core | 720 of 720 passed. So its one earlier failure is still untraced |
+| `ordeal-seven-witnesses --seed 4411`, on three cores | Passed |
+| `basin-sim`, on the rules of bugs 722 and 723 | No breach in 653 default seeds, or in 316 fresh storms with a lying witness |

@@ -74,6 +74,6 @@ Each test is expected to fail, and its name begins with `known_issue_` and the w
 | Renewals or streams run ahead | Fast clocks at all who answer | Forced: [bug 632](bug-632-fast-clock-without-a-quorum.md), [case 10](limits-checked.md) | `one_honest_server`, `three_fast_clocks` |
 | A dam takes a new datum | It has never seen a roster, and its source lies | [Bug 751](bug-751-upgraded-dam-refused-its-datum.md) | `a_dam_that_has_never_seen` |
 | A peer's warning outlasts its stage | That peer wrote it by itself | [Bug 759](bug-759-peers-earlier-warning-stood.md) | `a_peers_own_warning` |
-| An old level is reported | A logger writes milliseconds for seconds | No fix was tried | `a_logger_that_writes` |
+| An old level is reported | A logger writes milliseconds for seconds | Not tried: [argument](gauges-that-give-no-sign.md) | `a_logger_that_writes` |
 | A warning is repeated | A relay without peers lacks an epoch | Forced: [bug 633](bug-633-warning-repeated-after-a-gap.md) | `an_epoch_that_is_lacking` |
 | A warning outlasts its flood | A relay is cut off from everybody | Forced: [case 12](limits-checked.md) | None, since neither action is right |

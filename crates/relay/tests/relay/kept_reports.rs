@@ -290,7 +290,9 @@ async fn reports_and_vouchers_outlast_the_absence_of_every_relay() {
     if witness.disk().is_some_and(|it| it.free_bytes > (it.size_bytes / 4 * 3).min(20 << 30)) {
         until_holding(&relay, too_old, 27).await;
     } else {
-        eprintln!("NOT CHECKED: this disk is too full to keep reports for over a day");
+        let why = "this disk is too full to keep reports for over a day";
+        assert!(std::env::var("CI").as_deref() != Ok("true"), "{why}");
+        eprintln!("NOT CHECKED: {why}");
     }
     eventually("it deletes the old ones", async || !is_saved(too_old)).await;
     until_holding(&relay, epoch, 27).await;
