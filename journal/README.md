@@ -431,6 +431,60 @@ Each entry says what was fixed, and what is left.
 | [883](bug-883-overview-denied-a-flood.md) | The overview denied the flood of a reach that its relay could not open |
 | [884](bug-884-audit-part-refused-the-open-page.md) | `audit --part` failed an export of the last minutes |
 | [885](bug-885-failure-taken-for-no-page.md) | Python's stream took a failed request for "no page" |
+| [a-stations-memory](a-stations-memory.md) | A station's memory |
+| [answers-that-stay-open](answers-that-stay-open.md) | Faults of relays and dams that stay open |
+| [gauges-that-give-no-sign](gauges-that-give-no-sign.md) | Gauges that give no sign of a fault |
+| [last-tests-and-arguments-checked](last-tests-and-arguments-checked.md) | The last tests and arguments, checked |
+| [leads-from-the-last-record](leads-from-the-last-record.md) | Leads that led to no change of the code |
+| [trials-on-stolen-keys](trials-on-stolen-keys.md) | Trials at the wrong answers that had only been reasoned about |
+| [waits-that-stay](waits-that-stay.md) | The waits that are left after a fault |
+| [what-is-left](what-is-left.md) | The wrong answers and losses that are left |
+| [720](bug-720-copied-files-left-epochs-unknown.md) | The fix of bug 534 left epochs `unknown` after a move |
+| [721](bug-721-fleet-hid-the-way-out.md) | `fleet` did not name `basin vouch` |
+| [722](bug-722-shed-epochs-were-not-missed-in-time.md) | A shed epoch cost a busy witness more than a signed one |
+| [723](bug-723-two-fast-clocks-and-a-death.md) | An epoch stayed `unknown` beside two fast clocks and a witness that had just died |
+| [724](bug-724-newcomers-restarted-in-a-recovery.md) | A new witness that restarted during a recovery left the reach stopped |
+| [725](bug-725-newcomers-without-a-pin.md) | A recovery's newcomers without the pinned key called themselves reinstalled |
+| [726](bug-726-parts-wiped-without-a-pin.md) | A witness without its mark and pinned key wiped its spare parts |
+| [727](bug-727-witness-stayed-postponed.md) | A witness that had shed an epoch went on holding back leaders' proposals |
+| [728](bug-728-restart-hid-a-restore.md) | One restart hid a restore from a witness |
+| [750](bug-750-new-dam-beside-old-stations.md) | An upgraded dam lost a reading at each change of roster, beside old stations |
+| [751](bug-751-upgraded-dam-refused-its-datum.md) | An upgraded dam refused its own datum |
+| [752](bug-752-stream-waited-for-a-first-page.md) | A Python stream from the start waited for the first page (partly open) |
+| [753](bug-753-converted-stages-hid-floods.md) | Converted flood stages could be too high with no liar (partly open) |
+| [754](bug-754-mistyped-datum-raised-no-alert.md) | A relay that started with a mistyped datum raised no alert, and was healthy |
+| [755](bug-755-dam-lost-https-by-its-clock.md) | A dam with a wrong clock lost its `https` sources (open) |
+| [756](bug-756-reports-took-one-relays-verdict.md) | `basin reports` listed a signed epoch as `missed` or `unknown` |
+| [757](bug-757-reports-lost-after-a-day.md) | Reports were lost if every relay was away for over a day (partly open) |
+| [758](bug-758-borrowed-alerts-misled.md) | A peer could end a warning in the public feed, or bring one back |
+| [759](bug-759-peers-earlier-warning-stood.md) | A peer's own warning outlasted the all clear |
+| [760](bug-760-one-witness-thinned-reports.md) | One witness could thin a paused or emptied relay's reports |
+| [761](bug-761-unlisted-reach-kept-doubting.md) | A reach that a reload took out of the residents' file kept its scale in doubt |
+| [762](bug-762-remounted-gauges-moved-a-stage.md) | Gauges that were remounted in turn moved a converted stage |
+| [780](bug-780-hung-read-held-up-other-reaches.md) | A read that hung on one reach's disk held up the others |
+| [781](bug-781-move-beside-another-step.md) | A witness moved beside a wrong clock or a cut link, while another step waited |
+| [782](bug-782-unhealthy-after-a-recovery.md) | After a recovery, new and restarted servers were unhealthy until the next page |
+| [783](bug-783-hung-reach-silenced-a-relay.md) | One reach's hung disk silenced a relay, or stopped its catching up |
+| [784](bug-784-late-cancel-returned-0.md) | A `cancel` that came too late still returned 0 |
+| [785](bug-785-slow-disk-passed-after-a-start.md) | A witness's slow disk passed for quick just after its start |
+| [786](bug-786-tools-passed-over-a-broken-relay.md) | The tools passed over a relay that was off or broken |
+| [787](bug-787-may-restart-beside-the-last-release.md) | `may-restart` never said yes beside witnesses of the last release |
+| [788](bug-788-hung-proof-stopped-every-stream.md) | A hung read of one proof stopped every stream of a witness |
+| [810](bug-810-recovery-signed-a-second-page.md) | A recovery signed a second page, though stations showed the first |
+| [811](bug-811-recovery-by-former-witnesses.md) | Former witnesses' keys made a recovery that undid their removal |
+| [812](bug-812-old-voucher-proved-a-false-bound.md) | An old voucher proved a false bound to a dam |
+| [813](bug-813-liars-starved-every-ceremony.md) | Liars kept every ceremony from starting |
+| [814](bug-814-emptied-witnesses-broke-the-order.md) | Emptied witnesses published readings out of order |
+| [815](bug-815-a-stranger-hid-a-witness.md) | A stranger at one of a name's addresses hid the witness |
+| [840](bug-840-sigterm-unheard-on-a-hung-first-thread.md) | A node ignored SIGTERM while its first thread hung on a disk |
+| [841](bug-841-new-machine-heard-of-no-links.md) | A reach that started again within its process never heard of its links (open) |
+| [842](bug-842-deleted-report-file-stopped-all-syncs.md) | One report file that was deleted by hand stopped all later syncs |
+| [843](bug-843-failed-listing-lost-all-vouchers.md) | A failed listing was taken for having no vouchers |
+| [860](bug-860-a-stalled-copy-passed-for-a-logger.md) | A slow copy that stalled passed for a logger's file |
+| [861](bug-861-sdi12-answers-outlived-a-measurement.md) | SDI-12 answers outlived the measurement that asked for them |
+| [862](bug-862-planned-newcomer-on-a-members-identity.md) | A newcomer that had not applied started on a member's identity |
+| [863](bug-863-backup-of-a-witness-that-fell-behind.md) | The backup of a witness that had fallen behind was called whole |
+| [864](bug-864-relay-stalled-without-its-pins.md) | A relay whose `pins/` had vanished stalled at the next roster |
 
 ## Bytes, CPU and scale
 
