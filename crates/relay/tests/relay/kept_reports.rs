@@ -291,7 +291,7 @@ async fn reports_and_vouchers_outlast_the_absence_of_every_relay() {
         until_holding(&relay, too_old, 27).await;
     } else {
         let why = "this disk is too full to keep reports for over a day";
-        assert!(std::env::var("CI").as_deref() != Ok("true"), "{why}");
+        assert!(std::env::var_os("CI").is_none(), "{why}");
         eprintln!("NOT CHECKED: {why}");
     }
     eventually("it deletes the old ones", async || !is_saved(too_old)).await;
