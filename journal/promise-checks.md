@@ -582,3 +582,31 @@ Most are answers that were late or missing. These are not:
 
 In `half-the-disks` the reach never signed again, as on those seeds: half of the stations and two witnesses lost their disks together.
 One run without a breach does not close the finds that are open above, since they depend on timing.
+
+## The check after the fixes for correctness
+
+It ran on 9688b177. The checker wrote none of the fixes, and changed no judge, scenario or seed. Each run was made once.
+
+| What ran | Result |
+|---|---|
+| The finders' scripts | 121 of 122 were right. The other is a known issue: three lying witnesses get two readings signed while the honest one stalls |
+| Three basins of 5, 7 and 30 stations under load, seeds 9101 to 9103: 36,432 requests, 661 faults | No second reading, level out of range or order, false `missed`, lost reading or changed key. The breaches are below |
+| An upgrade of the release's calibrated basin, in a flood | Old outcomes, counts of reports and bounds were unchanged. Each reach missed one epoch |
+
+| Promise | What the record shows |
+|---|---|
+| P3 | Stations said `unknown` of a saved reading while cut off, not yet seated, or just back from a cut or a lost disk |
+| P24 | Servers gave an older `latest` during or just after a cut |
+| P5, P26, P32 | With too many witnesses out, `missed` came late, and `roster` and `latest` were refused. Two questions about an epoch still to come waited over a period and 1 s |
+| P72 | Two witnesses stopped on full disks |
+| P99 | A relay that was being paused gave two readings without a bound |
+
+After the upgrade, a station that had left under the release called the new rosters false. A new witness's backup had no outcome for the missed epoch, which no page covered yet. The same script shows both on ee046f12.
+
+Four more basins had not ended when this was written. One had signed two levels up to 392 mm out of range, with 27 or more stations lying or out. That is a known issue.
+
+**`scripts/promises --seed 5183`** ran all 86 scenarios, 22 at once on 11 cores, and saw 64 of 64 planted breaches.
+
+- **P102 broke within the documents' conditions.** In `liars-flood`, one answer of `fleet` had two absent stations as `late`, and not `offline`. Seed 257 showed the same. It was not traced.
+- P1 to P3, P5, P7, P11, P15 to P17 and P24 broke by their plain words only. Beside two lying witnesses, six epochs had two readings, and one signed epoch was called `missed`.
+  74 readings were out of range with too many stations lying or out, and 13 beside three lying witnesses. Liars made up the quorum of 133.
