@@ -231,10 +231,12 @@ fn a6_a_level_that_is_not_sound_for_its_reports_gets_no_echo() {
 
 /// A station cannot tell that reports were left out. It still bounds the level by the tolerance.
 #[test]
-#[should_panic(expected = "out of range")]
+#[should_panic(expected = "outside the honest range")]
 fn known_issue_three_lying_witnesses_that_leave_reports_out_move_no_reading() {
     let mut stage = Stage::new(far_flung(), 3);
-    for (lie_mm, fault) in [(3040 + 501, "past the tolerance"), (3040 + 500, "out of range")] {
+    for (lie_mm, fault) in
+        [(3040 + 501, "past the tolerance"), (3040 + 500, "outside the honest range")]
+    {
         stage.next_epoch();
         let (_, mut reports) = stage.grounds(SIDES[0], HIGH_MM);
         (0..3).for_each(|liar| reports[liar] = stage.world.forge_report(liar, stage.epoch, lie_mm));

@@ -144,7 +144,7 @@ impl Siege {
 
 /// A station cannot tell that reports were left out (docs/guarantees.md#what-was-given-up).
 #[test]
-#[should_panic(expected = "out of range")]
+#[should_panic(expected = "outside the honest range")]
 fn known_issue_three_lying_witnesses_move_no_reading() {
     let signed = [(2, 400), (1, 400), (1, 501)].map(|(up, by_mm)| {
         let mut siege = Siege::of((30, 0, up));
@@ -153,7 +153,7 @@ fn known_issue_three_lying_witnesses_move_no_reading() {
         siege.signs(STILL.base_mm + by_mm)
     });
     assert_eq!([signed[0], signed[2]], [false; 2]);
-    assert!(!signed[1], "out of range");
+    assert!(!signed[1], "outside the honest range");
 }
 
 #[test]
