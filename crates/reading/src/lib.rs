@@ -7,6 +7,8 @@
 extern crate alloc;
 
 #[cfg(feature = "roster")]
+mod bracket;
+#[cfg(feature = "roster")]
 mod bulk;
 mod key;
 #[cfg(feature = "roster")]
@@ -30,6 +32,8 @@ mod scorecard;
 #[cfg(feature = "roster")]
 mod voucher;
 
+#[cfg(feature = "roster")]
+pub use bracket::{Bracket, Reported, Unconfirmed};
 #[cfg(feature = "roster")]
 pub use bulk::PreparedKey;
 pub use key::{BadKey, BadSignature, GroupKey, Signature};

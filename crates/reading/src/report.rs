@@ -2,10 +2,9 @@
 
 use alloc::format;
 use alloc::string::String;
-use alloc::vec::Vec;
 
 use crate::key::Hex;
-use crate::{BadSignature, Epoch, GroupKey, NodeKey, Quorum, Scale, Signature};
+use crate::{BadSignature, Epoch, GroupKey, NodeKey, Quorum, Reported, Scale, Signature};
 
 /// A station's level at an epoch's tick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,17 +52,11 @@ impl SignedReport {
 
 /// The most by which `level_mm` can lie outside the range of the honest stations' levels, given the
 /// levels that different stations reported. `None` if they are so few that all may be lies.
-///
-/// The 15 highest of 30 include an honest one, so the honest range reaches up to the 15th highest, and
-/// likewise down to the 15th lowest. Leaving reports out can only widen the bound.
 pub fn bound_mm(
     level_mm: i32,
     reported_mm: impl IntoIterator<Item = i32>,
     quorum: Quorum,
 ) -> Option<u32> {
-    let mut levels = Vec::from_iter(reported_mm);
-    levels.sort_unstable();
-    let low = *levels.get(quorum.one_honest() - 1)?;
-    let high = levels[levels.len() - quorum.one_honest()];
-    Some(level_mm.abs_diff(high.min(level_mm)).max(level_mm.abs_diff(low.max(level_mm))))
+    let reported = Reported::of(reported_mm.into_iter().enumerate(), quorum, 0)?;
+    Some(reported.bracket()?.bound_mm(level_mm))
 }
