@@ -39,7 +39,7 @@ impl Blueprint {
     pub const LOOPBACK: &str = "127.0.0.1";
     pub const DEFAULT_REACHES: u16 = 32;
     pub const DEFAULT_STATIONS: u16 = 30;
-    pub const DEFAULT_WITNESSES: u16 = 4;
+    pub const DEFAULT_WITNESSES: u16 = 5;
     pub const DEFAULT_PERIOD_MS: u64 = 5000;
     pub const DEFAULT_DELTA_MS: u64 = 150;
     pub const DEFAULT_TOLERANCE_MM: u32 = 500;

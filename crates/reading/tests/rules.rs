@@ -37,9 +37,19 @@ fn thirty_stations_and_four_witnesses_have_the_documented_thresholds() {
     assert_eq!(quorum.honest_alone(), 16);
     assert_eq!(quorum.honest_majority(), 29);
     assert_eq!(quorum.outvoted_on_any_network(), 7);
-    let settling = [1, 2, 3, 4, 5, 7].map(|witnesses| WitnessQuorum::of(witnesses).settling());
-    assert_eq!(settling, [1, 2, 2, 3, 4, 5]);
-    assert_eq!(WitnessQuorum::of(4).one_honest(), 2);
+}
+
+#[test]
+fn the_thresholds_among_one_to_seven_witnesses() {
+    let each =
+        |of: fn(WitnessQuorum) -> usize| [1, 2, 3, 4, 5, 6, 7].map(WitnessQuorum::of).map(of);
+    assert_eq!(each(WitnessQuorum::settling), [1, 2, 2, 3, 4, 5, 5]);
+    assert_eq!(each(|it| it.former().settling()), [1, 2, 2, 3, 4, 4, 5]);
+    assert_eq!(each(WitnessQuorum::max_lying), [0, 0, 0, 1, 2, 2, 2]);
+    assert_eq!(each(WitnessQuorum::one_honest), [1, 1, 2, 2, 3, 3, 3]);
+    assert_eq!(each(WitnessQuorum::one_working), [1, 1, 2, 2, 2, 2, 3]);
+    assert_eq!(each(WitnessQuorum::reassuring), [1, 1, 2, 3, 3, 4, 5]);
+    assert_eq!(each(WitnessQuorum::parts), [1, 1, 2, 3, 3, 3, 5]);
 }
 
 #[test]
@@ -53,19 +63,23 @@ fn at_every_size_the_liars_alone_reach_no_threshold() {
 }
 
 #[test]
-fn r4_quorums_before_and_after_adding_a_witness_share_one_more_than_may_be_faulty() {
+fn r4_quorums_before_and_after_adding_a_witness_share_one_more_than_may_lie() {
     for before in 1..16 {
-        let [old, new] = [before, before + 1].map(|count| WitnessQuorum::of(count).settling());
-        assert!(old + new - (before + 1) > (before - 1) / 3, "from {before} witnesses");
+        let [old, new] = [before, before + 1].map(WitnessQuorum::of);
+        let shared = old.settling() + new.settling() - (before + 1);
+        assert!(shared > old.max_lying(), "from {before} witnesses");
     }
 }
 
 #[test]
-fn at_every_size_two_quorums_of_witnesses_share_one_more_than_may_be_faulty() {
+fn at_every_size_two_quorums_of_witnesses_share_one_more_than_may_lie() {
     for witnesses in 1..=16 {
-        let (quorum, max_faulty) = (WitnessQuorum::of(witnesses), (witnesses - 1) / 3);
-        assert!(2 * quorum.settling() - witnesses > max_faulty);
-        assert!(2 * (quorum.settling() - 1) <= witnesses + max_faulty, "it is the least");
-        assert_eq!(witnesses - quorum.one_honest(), quorum.settling() - 1);
+        let quorum = WitnessQuorum::of(witnesses);
+        assert!(2 * quorum.settling() - witnesses > quorum.max_lying());
+        assert!(quorum.max_lying() >= quorum.max_faulty());
+        assert!(quorum.settling_despite_liars() <= witnesses, "the faulty ones can stop the reach");
+        assert!((quorum.max_lying() + 1..=quorum.settling()).contains(&quorum.one_honest()));
+        assert!(quorum.one_working() + quorum.max_lying() <= quorum.settling());
+        assert!(quorum.parts() > quorum.max_lying());
     }
 }

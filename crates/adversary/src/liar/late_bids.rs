@@ -26,7 +26,7 @@ impl Trick for LateBids {
         let Some((turn, began_ms)) = newest_turn(plot).filter(|_| plot.is_ringleader()) else {
             return;
         };
-        let last = plot.lying_witnesses().len().min(plot.roster().witness_quorum().one_honest());
+        let last = plot.lying_witnesses().len().min(plot.roster().witness_quorum().one_working());
         let done = self.rounds_done.entry(turn).or_default();
         while *done < last {
             let end_ms = began_ms + (*done as u64 + 1) * plot.delta_ms();

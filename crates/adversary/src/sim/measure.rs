@@ -33,7 +33,7 @@ pub struct Survey {
     pub delta_ms: u64,
     #[arg(long, default_value_t = 5000)]
     pub period_ms: u64,
-    #[arg(long, default_value_t = 4, value_parser = value_parser!(u8).range(1..=16))]
+    #[arg(long, default_value_t = 5, value_parser = value_parser!(u8).range(1..=16))]
     pub witnesses: u8,
     // Gains a river on which gauges differ. Off, so that a run measures the links alone. Turn it on
     // to count readings out of range. No gain was measured (journal/the-honest-end.md).

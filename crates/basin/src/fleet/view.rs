@@ -144,7 +144,7 @@ impl<'a> Jury<'a> {
     fn verdict<T: Ord>(&self, value: impl Fn(Juror<'a>) -> Option<T>) -> Option<T> {
         let mut values = Vec::from_iter(self.jurors.iter().copied().filter_map(value));
         values.sort();
-        let liars = self.roster.witness_quorum().max_faulty();
+        let liars = self.roster.witness_quorum().max_lying();
         let index = liars.min(values.len().checked_sub(1)? / 2);
         values.into_iter().nth(index)
     }

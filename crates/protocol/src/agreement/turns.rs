@@ -57,7 +57,7 @@ impl Turns {
     pub fn new(Instance { roster, .. }: &Instance) -> Self {
         Self {
             quorum: roster.witness_quorum().settling(),
-            rounds: roster.witness_quorum().one_honest(),
+            rounds: roster.witness_quorum().one_working(),
             delta_ms: roster.delta_ms(),
             turns: BTreeMap::new(),
             choice: None,

@@ -148,8 +148,7 @@ impl Greeting {
     /// Whether an honest witness's answer has shown that this node's clock is not behind.
     pub(super) fn confirms_the_clock(&self, at: Situation) -> bool {
         let roster = at.rosters.newest();
-        let quorum = roster.witness_quorum();
-        let liars = quorum.settling_despite_liars() - quorum.settling();
+        let liars = roster.witness_quorum().max_lying();
         let latest_ms = at.started_ms().saturating_add(roster.schedule.period_ms / 2);
         let starts = at.others(roster).filter_map(|it| self.peers.get(&it)?.started_ms);
         starts.filter(|ms| *ms <= latest_ms).count() >= at.others(roster).count().min(liars + 1)

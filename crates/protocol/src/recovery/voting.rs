@@ -127,8 +127,7 @@ impl Recovery {
     pub(super) fn is_witnessed(&self, roster: &KnownRoster, epoch: Epoch) -> bool {
         let mut running = roster.witnesses.clone();
         running.retain(|it| self.greeting.has_run_through(&it.key, epoch));
-        let others = roster.witnesses.len() - self.greeting.count_remembering(&running, epoch);
-        others < roster.witness_quorum().settling()
+        self.greeting.count_remembering(&running, epoch) >= roster.witness_quorum().one_honest()
     }
 
     fn has_heard_a_quorum(&self, roster: &KnownRoster, told: Told) -> bool {

@@ -99,12 +99,12 @@ impl Recovery {
         }
         let stays = |it: &&Arc<Member>| self.countersigners().any(|new| new.key == it.key);
         let kept = previous.witnesses.iter().filter(stays).count();
-        let needed = WitnessQuorum::of(most).one_honest();
+        let needed = WitnessQuorum::of(most).former().one_working();
         if kept < needed {
             return Err(BadRecovery::TooFewKept { kept, needed });
         }
         let (present, needed) =
-            (self.countersigners().count(), WitnessQuorum::of(given).settling());
+            (self.countersigners().count(), WitnessQuorum::of(given).former().settling());
         if present < needed {
             return Err(BadRecovery::NoQuorum { present, needed });
         }

@@ -16,7 +16,7 @@ impl Timing {
         /// The first turn begins by 3½Δ. After it come Δ for the bids and prevotes, 3Δ for the next
         /// coordinator to join, and 1½Δ for the proposal and the stations' wait.
         const DELTAS_AROUND_THE_ROUNDS: u64 = 9;
-        (DELTAS_AROUND_THE_ROUNDS + self.witnesses.one_honest() as u64)
+        (DELTAS_AROUND_THE_ROUNDS + self.witnesses.one_working() as u64)
             .saturating_mul(self.delta_ms)
     }
 

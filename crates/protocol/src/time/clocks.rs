@@ -159,10 +159,11 @@ impl Clocks {
         }
     }
 
-    /// A1: by an honest witness's answer, it may have started as late as this.
+    /// A1: by an honest witness's answer, it may have started as late as this. Liars could harm it only
+    /// with a time that is too early, and a quorum's answers include this many honest ones.
     pub fn started_ms(&self, roster: &Roster) -> u64 {
         let times_ms = self.of(&roster.witnesses).filter_map(|it| it?.started_ms);
-        reached_by(roster.witness_quorum().one_honest(), times_ms)
+        reached_by(roster.witness_quorum().one_working(), times_ms)
     }
 
     /// A1: whether a quorum have answered. Of fewer, a liar could make that time too early.
