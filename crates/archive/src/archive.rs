@@ -23,7 +23,7 @@ use crate::rosters::Chain;
 use crate::scrub::ReadingBack;
 use crate::standing::Standing;
 use crate::store::{Durability, MissedProofs, Runs};
-use crate::wire::{MAX_PROOFS_PER_ANSWER, OutcomeJson, PageJson};
+use crate::wire::{DatumName, MAX_PROOFS_PER_ANSWER, OutcomeJson, PageJson};
 use crate::{Conflict, DiskSpace, MissedRun, Pages, Store, StoreError, lock};
 
 /// What the owner of an archive tells its operator.
@@ -458,7 +458,17 @@ impl Archive {
 
     pub fn json(&self, epoch: Epoch, outcome: Option<Outcome>) -> OutcomeJson {
         let bound_mm = outcome.and_then(|it| self.bound_mm(epoch, it.level_mm()?));
-        OutcomeJson { bound_mm, ..OutcomeJson::new(self.reach(), self.schedule(), epoch, outcome) }
+        OutcomeJson { bound_mm, ..self.json_without_bound(epoch, outcome) }
+    }
+
+    /// It reads no reports.
+    pub fn json_without_bound(&self, epoch: Epoch, outcome: Option<Outcome>) -> OutcomeJson {
+        let datum = outcome.and_then(Outcome::level_mm).and_then(|_| self.datum_at(epoch));
+        OutcomeJson { datum, ..OutcomeJson::new(self.reach(), self.schedule(), epoch, outcome) }
+    }
+
+    pub fn datum_at(&self, epoch: Epoch) -> Option<DatumName> {
+        DatumName::of(&*self.roster_at(epoch)?)
     }
 
     /// After a write has failed: reads the directory anew, and makes durable what it holds, as a start does.

@@ -1,5 +1,6 @@
 //! The JSON of the HTTP API, for its servers and its clients. Parsing verifies nothing.
 
+mod datum;
 mod reports;
 mod voucher;
 
@@ -16,6 +17,7 @@ use basin_reading::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::datum::DatumName;
 pub use self::reports::{
     BadReport, MAX_REPORT_EPOCHS_PER_ANSWER, ReportEventJson, ReportJson, ReportsJson, WITH_REPORTS,
 };
@@ -167,6 +169,9 @@ pub struct OutcomeJson {
     /// A relay's word for how far the level can be from the honest range. The epoch's reports prove it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bound_mm: Option<u32>,
+    /// What a signed level is measured from, by the server's rosters. The signature does not cover it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub datum: Option<DatumName>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -201,7 +206,14 @@ impl OutcomeJson {
             Some(Outcome::Missed) => Verdict::Missed,
             None => Verdict::Unknown,
         };
-        Self { reach, epoch, time_ms: schedule.tick_ms(epoch), verdict, bound_mm: None }
+        Self {
+            reach,
+            epoch,
+            time_ms: schedule.tick_ms(epoch),
+            verdict,
+            bound_mm: None,
+            datum: None,
+        }
     }
 
     /// The reading that this claims to be, for the caller to verify.
@@ -221,6 +233,7 @@ impl From<SignedReading> for OutcomeJson {
             time_ms,
             verdict: Verdict::Signed { level_mm, signature },
             bound_mm: None,
+            datum: None,
         }
     }
 }

@@ -21,10 +21,10 @@ use super::outcomes::{fetch, require_current};
 use super::turns::in_fallible_parts;
 use crate::dates::timestamp;
 use crate::wire::text::Text;
-use crate::wire::{OutcomeJson, Verdict};
+use crate::wire::{DatumName, OutcomeJson, Verdict};
 use crate::{Archive, now_ms};
 
-const HEADER: &str = "reach,epoch,time_ms,time,status,level_mm,signature,bound_mm\n";
+const HEADER: &str = "reach,epoch,time_ms,time,status,level_mm,signature,bound_mm,datum\n";
 /// About 40 KB, which is all the memory that a slow client holds.
 pub const PART_ROWS: u64 = 256;
 
@@ -216,7 +216,7 @@ impl Iterator for Rows {
 }
 
 fn write_row(text: &mut String, outcome: OutcomeJson) -> fmt::Result {
-    let OutcomeJson { reach, epoch, time_ms, verdict, bound_mm } = outcome;
+    let OutcomeJson { reach, epoch, time_ms, verdict, bound_mm, datum, .. } = outcome;
     write!(text, "{reach},{epoch},{time_ms},{:.3},", timestamp(time_ms))?;
     match verdict {
         Verdict::Signed { level_mm, signature } => {
@@ -226,5 +226,11 @@ fn write_row(text: &mut String, outcome: OutcomeJson) -> fmt::Result {
         Verdict::Unknown => text.push_str("unknown,,,"),
     }
     bound_mm.iter().try_for_each(|it| write!(text, "{it}"))?;
-    writeln!(text)
+    match datum.map(DatumName::to_cell).unwrap_or_default() {
+        // Some spreadsheets split at semicolons too.
+        cell if cell.contains([',', ';', '"']) => {
+            writeln!(text, ",\"{}\"", cell.replace('"', "\"\""))
+        }
+        cell => writeln!(text, ",{cell}"),
+    }
 }

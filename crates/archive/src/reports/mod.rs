@@ -214,8 +214,10 @@ impl Archive {
         let (outcome, levels) = (self.outcome(epoch), reports.iter().map(|it| it.level_mm));
         let level_mm = outcome.and_then(Outcome::level_mm);
         let bound_mm = level_mm.and_then(|it| bound_mm(it, levels, roster.quorum()));
-        let outcome = OutcomeJson::new(self.reach(), self.schedule(), epoch, outcome);
-        Some(ReportsJson { outcome: OutcomeJson { bound_mm, ..outcome }, reports, voucher: None })
+        let outcome = self.json_without_bound(epoch, outcome);
+        // The reports have a datum though their epoch has no reading.
+        let outcome = OutcomeJson { bound_mm, datum: self.datum_at(epoch), ..outcome };
+        Some(ReportsJson { outcome, reports, voucher: None })
     }
 
     /// The newest voucher that it holds among those dated at or before the epoch.

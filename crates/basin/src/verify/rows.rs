@@ -10,7 +10,7 @@ use basin_node::table::{self, keyword};
 use basin_reading::{Scale, Signature};
 use basin_relay::in_order::InOrder;
 use basin_relay::wire::text::Text;
-use basin_relay::wire::{OutcomeJson, ReportJson, ReportsJson, Verdict};
+use basin_relay::wire::{DatumName, OutcomeJson, ReportJson, ReportsJson, Verdict};
 use serde_json::{Map, Value};
 
 use super::chunks::read_rows;
@@ -21,7 +21,7 @@ use crate::system::note;
 /// So much of a file is parsed in one job.
 const CHUNK_BYTES: usize = 1 << 19;
 const CHECKED_COLUMNS: &str = "reach epoch time_ms time status level_mm signature bound_mm station \
-    reading_mm reading_signature reading_status voucher scale";
+    reading_mm reading_signature reading_status voucher scale datum";
 const NUMBERS: [&str; 6] = ["epoch", "time_ms", "level_mm", "bound_mm", "reading_mm", "scale"];
 const LONGEST_FILLER_BYTES: usize = 8;
 const NO_HEADER: &str =
@@ -269,7 +269,8 @@ impl Row {
     fn with_verdict(&self, verdict: Verdict) -> Result<OutcomeJson> {
         let reach = self.needed("reach")?.to_lowercase().parse()?;
         let (epoch, bound_mm) = (self.number("epoch")?, self.optional("bound_mm")?);
-        Ok(OutcomeJson { reach, epoch, time_ms: self.time_ms()?, verdict, bound_mm })
+        let datum = self.text("datum").map(DatumName::from_cell).transpose().context("`datum`")?;
+        Ok(OutcomeJson { reach, epoch, time_ms: self.time_ms()?, verdict, bound_mm, datum })
     }
 
     fn outcome(&self) -> Result<OutcomeJson> {

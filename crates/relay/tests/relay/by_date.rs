@@ -44,7 +44,10 @@ async fn rows(node: &Node, query: &str) -> Vec<(Epoch, String)> {
     let path = format!("/v1/reaches/r07/history.csv?{query}");
     let answer = client().get(&node.member.http, &path).await.unwrap().success().unwrap();
     let mut lines = str::from_utf8(&answer.body).unwrap().lines();
-    assert_eq!(lines.next(), Some("reach,epoch,time_ms,time,status,level_mm,signature,bound_mm"));
+    assert_eq!(
+        lines.next(),
+        Some("reach,epoch,time_ms,time,status,level_mm,signature,bound_mm,datum")
+    );
     let cells = lines.map(|line| Vec::from_iter(line.split(',')));
     cells.map(|it| (it[1].parse().unwrap(), it[4].to_owned())).collect()
 }
