@@ -14,7 +14,7 @@ use super::Api;
 use super::answer::{Answer, Cache, Params, Reach, Refusal, Span, parse_number, parse_step};
 use super::in_parts;
 use super::outcomes::require_current;
-use crate::wire::{MAX_REPORT_EPOCHS_PER_ANSWER, VoucherJson};
+use crate::wire::{MAX_REPORT_EPOCHS_PER_ANSWER, OutcomeJson, VoucherJson};
 use crate::{Archive, Finding};
 
 /// A disk that stalls for longer is like one that fails: reports are then served from memory.
@@ -54,8 +54,10 @@ pub async fn one(
     let epoch = parse_number("the epoch", &epoch)?;
     api.require_relay()?;
     let json_of = |reports: &[SignedReport]| {
-        let json = archive.reports_json(epoch, reports).filter(|it| it.outcome.bound_mm.is_some());
-        json.ok_or_else(|| Refusal::not_found("this relay keeps no reports of such a reading"))
+        // A reading comes with its bound or not at all.
+        let is_whole = |it: &OutcomeJson| it.bound_mm.is_some() || it.signed_reading().is_none();
+        let json = archive.reports_json(epoch, reports).filter(|it| is_whole(&it.outcome));
+        json.ok_or_else(|| Refusal::not_found("this relay keeps too few reports of that epoch"))
     };
     let mut reports = archive.reports(epoch);
     json_of(&reports)?;

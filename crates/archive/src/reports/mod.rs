@@ -3,6 +3,7 @@
 //! Those of the last few epochs are in memory. A relay also keeps them in files, and so does a witness for a day.
 
 mod files;
+mod reported;
 mod scale;
 mod spare;
 mod vouchers;
@@ -195,10 +196,7 @@ impl Archive {
 
     /// `None` without enough reports, and on any server but a relay.
     pub(crate) fn bound_mm(&self, epoch: Epoch, level_mm: i32) -> Option<u32> {
-        let reports =
-            self.is_a_relays().then(|| self.reports(epoch)).filter(|it| !it.is_empty())?;
-        let roster = self.roster_at(epoch)?;
-        bound_mm(level_mm, by_seat(&roster, &reports).map(|(_, it)| it.level_mm), roster.quorum())
+        Some(self.is_a_relays().then(|| self.bracket(epoch))??.bound_mm(level_mm))
     }
 
     /// `None` if none of the reports is of the epoch's roster. The caller adds the voucher.

@@ -1,0 +1,38 @@
+//! What the reports that a server holds say of the river, whether or not their epoch is signed.
+//!
+//! Only the reports of an epoch's own roster count, on that roster's scale.
+
+use basin_reading::{Bracket, Epoch, Reported};
+use tokio::sync::watch;
+
+use super::by_seat;
+use crate::Archive;
+
+impl Archive {
+    /// `None` without any report. It may read the disk, unless the epoch's reports are in memory.
+    pub fn reported(&self, epoch: Epoch) -> Option<Reported> {
+        let reports = Some(self.reports(epoch)).filter(|it| !it.is_empty())?;
+        let roster = self.roster_at(epoch)?;
+        let levels = by_seat(&roster, &reports).map(|(_, it)| (it.station, it.level_mm));
+        Reported::of(levels, roster.quorum(), 0)
+    }
+
+    pub fn bracket(&self, epoch: Epoch) -> Option<Bracket> {
+        self.reported(epoch)?.bracket()
+    }
+
+    /// The newer bracket of the running epoch and the last. Without either, it is the summary of the one that
+    /// has more reports. So the first few reports of an epoch displace nothing. It never reads the disk.
+    pub fn newest_reported(&self) -> Option<(Epoch, Reported)> {
+        let running = self.schedule().epoch_at(self.present_ms());
+        let fresh = running.saturating_sub(1)..=running;
+        let fresh = fresh.filter(|epoch| self.has_reports_in_memory(*epoch));
+        let reported = fresh.filter_map(|epoch| Some((epoch, self.reported(epoch)?)));
+        reported.max_by_key(|(_, it)| it.bracket().map_or(it.reports(), |_| usize::MAX))
+    }
+
+    /// Signals every new report of an epoch near the present, which [`Archive::changes`] does not.
+    pub fn report_arrivals(&self) -> watch::Receiver<()> {
+        self.held_reports().arrivals.subscribe()
+    }
+}
