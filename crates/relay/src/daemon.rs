@@ -196,8 +196,8 @@ impl Relay {
         let limits = self.budget.limits(reaches.len(), sources)?;
         let mut server =
             Server::new(self.archives(), limits).for_relay().on_cores(self.budget.cores);
-        let settings =
-            self.stages.convert(self.residents.clone(), &reaches, &config.peers, alerting);
+        let (settings, stage_routes) =
+            self.stages.choose(self.residents.clone(), &reaches, &config.peers, alerting).unzip();
         let mut places = settings.iter().flat_map(|it| &it.reaches);
         let unwarned = places.find(|it| !it.stages.is_empty() && !wanted.contains_key(&it.reach));
         let fault = unwarned.map(|it| {
@@ -207,7 +207,7 @@ impl Relay {
         reaches.iter().for_each(|it| it.archive.set_process_fault(fault.clone()));
         if let Some(settings) = settings.clone() {
             let residents = Residents::new(settings, &config.http, &self.alerts, self.archives());
-            server = server.routes(residents.routes());
+            server = server.routes(residents.routes().merge(stage_routes.unwrap_or_default()));
             for peer in &config.peers {
                 let (client, borrower) = (self.services.client.clone(), residents.borrower());
                 alerting.spawn(crate::peers::borrow_alerts(client, peer.clone(), borrower));

@@ -47,7 +47,6 @@ pub use daemon::{Relay, run};
 pub use report_retention::ReportRetention;
 pub use reported_events::ReportedEvents;
 pub use seek::seek_for_station;
-pub use stages::{Crossings, converted_mm};
 pub use verifier::Verifier;
 
 #[derive(Debug, thiserror::Error)]

@@ -8,7 +8,7 @@ use basin_archive::wire::text;
 use basin_reading::{Datum, ReachId};
 use serde::{Deserialize, Serialize};
 
-use crate::ResidentsError;
+use crate::{Levels, ResidentsError};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -90,6 +90,9 @@ pub struct Place {
     /// Lowest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stages: Vec<Stage>,
+    /// The levels of the same stages on each further datum, by its name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub datums: BTreeMap<String, Levels>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,9 +111,10 @@ pub struct Stage {
 impl Config {
     /// Reads the file of a relay that serves these reaches.
     pub fn load(path: &Path, served: &[ReachId]) -> Result<Self, ResidentsError> {
-        let text = fs::read_to_string(path)
-            .map_err(|error| ResidentsError::File { path: path.into(), error })?;
-        let config = Self::parse(&text).and_then(|it| it.check_served(served).map(|()| it));
+        let bytes =
+            fs::read(path).map_err(|error| ResidentsError::File { path: path.into(), error })?;
+        let config = as_text(&bytes).and_then(Self::parse);
+        let config = config.and_then(|it| it.check_served(served).map(|()| it));
         config.map_err(|problem| ResidentsError::Invalid { path: path.into(), problem })
     }
 
@@ -165,8 +169,19 @@ impl Issuer {
 impl Place {
     pub fn unnamed(reach: ReachId) -> Self {
         let (name, hysteresis_mm) = (format!("Reach {reach}"), Self::usual_hysteresis_mm());
-        let (river, datum, usual_mm, polygon, geocodes, stages) = Default::default();
-        Self { reach, name, river, datum, usual_mm, polygon, geocodes, hysteresis_mm, stages }
+        let (river, datum, usual_mm, polygon, geocodes, stages, datums) = Default::default();
+        Self {
+            reach,
+            name,
+            river,
+            datum,
+            usual_mm,
+            polygon,
+            geocodes,
+            hysteresis_mm,
+            stages,
+            datums,
+        }
     }
 
     fn usual_hysteresis_mm() -> u32 {
@@ -186,7 +201,7 @@ impl Place {
         if !self.stages.is_sorted_by(|a, b| a.level_mm < b.level_mm && a.severity <= b.severity) {
             return Err("each stage must be higher than the last (`level_mm`), and no less severe (`severity`)".into());
         }
-        Ok(())
+        self.check_datums()
     }
 }
 
@@ -208,22 +223,49 @@ impl Stage {
     }
 }
 
+/// TOML is UTF-8, but Windows editors also save UTF-16 and Windows-1252.
+fn as_text(bytes: &[u8]) -> Result<&str, String> {
+    const ADVICE: &str = "Save the file with the encoding UTF-8";
+    if bytes.iter().take(4).any(|it| *it == 0) {
+        return Err(format!("the file is in UTF-16. {ADVICE}"));
+    }
+    str::from_utf8(bytes).map_err(|error| {
+        let line = bytes[..error.valid_up_to()].split(|it| *it == b'\n').count();
+        format!("line {line} has a character in another encoding, such as Windows-1252. {ADVICE}")
+    })
+}
+
 /// Checks an outline, and spaces it as CAP demands.
 fn polygon(text: &str) -> Result<String, String> {
     let text = Vec::from_iter(text.split(',').map(str::trim)).join(",");
     let degrees = |text: &str, most: f64| text.parse().ok().filter(|it: &f64| it.abs() <= most);
     let point = |text: &str| {
         let (latitude, longitude) = text.split_once(',')?;
-        Some(format!("{},{}", degrees(latitude, 90.0)?, degrees(longitude, 180.0)?))
+        Some([degrees(latitude, 90.0)?, degrees(longitude, 180.0)?])
     };
     let wrong = |it| format!("the polygon's point {it:?} is not latitude,longitude in degrees");
     let written = Vec::from_iter(text.split_whitespace());
     let points = written.iter().map(|it| point(it).ok_or_else(|| wrong(it)));
     let points = points.collect::<Result<Vec<_>, _>>()?;
-    if BTreeSet::from_iter(&points).len() < 3 || points.first() != points.last() {
+    let corners = BTreeSet::from_iter(points.iter().map(|it| it.map(f64::to_bits)));
+    if corners.len() < 3 || points.first() != points.last() {
         return Err("a polygon needs three points or more, and then its first point again".into());
     }
+    if crosses_itself(&points) {
+        return Err("the polygon crosses itself: list its points in order around the area".into());
+    }
     Ok(written.join(" "))
+}
+
+/// Consumers disagree on what lies inside such an outline, and some drop the whole alert.
+fn crosses_itself(points: &[[f64; 2]]) -> bool {
+    let side = |[a, b]: [[f64; 2]; 2], point: [f64; 2]| {
+        (b[0] - a[0]) * (point[1] - a[1]) - (b[1] - a[1]) * (point[0] - a[0])
+    };
+    let parts = |edge, [one, other]: [[f64; 2]; 2]| side(edge, one) * side(edge, other) < 0.0;
+    let edges = Vec::from_iter(points.windows(2).map(|it| [it[0], it[1]]));
+    let mut numbered = edges.iter().enumerate();
+    numbered.any(|(at, &one)| edges[..at].iter().any(|&it| parts(one, it) && parts(it, one)))
 }
 
 fn check_text(key: &str, text: &str) -> Result<(), String> {
@@ -259,9 +301,25 @@ mod tests {
             ("[600, 1800]", "[1800, 600]", "usual_mm must be"),
             ("https://", "", "public_url must be"),
             ("Mill Bridge", "Mill\\u0000", "control character"),
+            ("51.52,-1.26 51.50,-1.26", "51.50,-1.26 51.52,-1.26", "crosses itself"),
+            ("[53200, ", "[", "one level for each of the 3 `stages`"),
+            ("[53200, ", "[55000, ", "must be higher than the last"),
+            ("[50800, 52000]", "[52000, 50800]", "usual_mm must be"),
+            ("hysteresis_mm", "datum = 'o d n'\nhysteresis_mm", "has stages already"),
         ] {
             let error = Config::parse(&EXAMPLE.replace(good, wrong)).unwrap_err();
             assert!(error.contains(clue), "{error}");
+        }
+    }
+
+    #[test]
+    fn a_file_in_another_encoding_is_refused_with_advice() {
+        let latin = as_text(b"title = 'Pegel'\nname = 'M\xfchle'").unwrap_err();
+        assert!(latin.contains("line 2") && latin.contains("UTF-8"), "{latin}");
+        for mark in ["", "\u{feff}"] {
+            let wide =
+                Vec::from_iter([mark, EXAMPLE].concat().encode_utf16().flat_map(u16::to_le_bytes));
+            assert!(as_text(&wide).unwrap_err().contains("UTF-16"));
         }
     }
 }

@@ -29,6 +29,7 @@ use tokio::sync::watch;
 pub use crate::alerts::{AlertMemory, Borrower};
 use crate::alerts::{Borrowed, Feed, Given, Task};
 pub use crate::config::{AlertStatus, Config, Issuer, Place, ResponseType, Severity, Stage};
+pub use crate::datum::{DatumStages, Levels, StagesByDatum};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ResidentsError {

@@ -12,15 +12,17 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
-use super::Crossings;
+use super::format9::Crossings;
 
 const RETRY: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Remembered {
-    /// The last settings with stages whose datum the reach had had.
+    /// The stages that were last in force.
     pub usable: Option<Place>,
-    pub crossings: Crossings,
+    /// Only data format 9 and before have this. `usable` is then as it was written, and not yet converted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub crossings: Option<Crossings>,
 }
 
 /// Clones share everything.
@@ -31,7 +33,7 @@ pub struct Memory {
 }
 
 impl Memory {
-    /// The settings and the readings give all of it again, so a file that cannot be read counts as none.
+    /// It only stands in for the settings, so a file that cannot be read counts as none.
     pub fn open(pin_dir: &Path) -> Self {
         let path = pin_dir.join("stages.json");
         let saved = fs::read(&path).ok().and_then(|it| serde_json::from_slice(&it).ok());
@@ -42,14 +44,8 @@ impl Memory {
         self.reaches.borrow().get(&reach).cloned().unwrap_or_default()
     }
 
-    /// Returns whether that has changed anything.
-    pub fn edit(&self, reach: ReachId, change: impl FnOnce(&mut Remembered)) -> bool {
-        self.reaches.send_if_modified(|all| {
-            let remembered = all.entry(reach).or_default();
-            let before = remembered.clone();
-            change(remembered);
-            *remembered != before
-        })
+    pub fn set(&self, reach: ReachId, news: Remembered) {
+        self.reaches.send_if_modified(|all| all.insert(reach, news.clone()) != Some(news));
     }
 
     /// Saves each change from this call on. Never ends.

@@ -1,21 +1,32 @@
-//! Flood alerts across a calibration, with flood stages that nobody has converted.
+//! Flood alerts across a calibration, by the flood stages that are stated for each datum.
 
 use std::ops::RangeInclusive;
 
 use basin_archive::wire::{ReportsJson, VoucherWithRosterJson};
 use basin_protocol::roster::{Calibration, Table};
 use basin_reading::{Epoch, Report, SignedReport};
-use basin_relay::{Crossings, converted_mm};
+use basin_residents::StagesByDatum;
 
 use crate::rig::*;
 
+const EXAMPLE: &str = include_str!("../../../../examples/residents.toml");
 const ZERO_MM: i32 = 300_000;
+
+fn set_residents(rig: &mut Rig, text: &str) {
+    let path = rig.config.pid_file.with_file_name("residents.toml");
+    std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+    std::fs::write(rig.config.residents.insert(path), text).unwrap();
+}
+
+fn state_stages_for_the_new_datum(rig: &mut Rig) {
+    let line = "datums.'navd 88' = { stages_mm = [303000, 304000, 306000] }";
+    set_residents(rig, &format!("{EXAMPLE}{line}"));
+}
 
 /// The witnesses know of no calibration yet.
 fn with_stages() -> Rig {
     let mut rig = Rig::of(Group::unhurried(), 3, 1);
-    let example = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/residents.toml");
-    rig.config.residents = Some(example.into());
+    set_residents(&mut rig, EXAMPLE);
     rig.start(0..1);
     rig
 }
@@ -34,19 +45,25 @@ fn calibrate_some(rig: &mut Rig, from_epoch: Epoch, gauges: RangeInclusive<u8>, 
     rig.amend(from_epoch, Calibration { datum, tables, ..Calibration::default() }.into());
 }
 
-/// The stage of 3 m in this epoch, if these levels were signed around the calibration of epoch 10.
-fn stage_in(rig: &Rig, epoch: Epoch, crossing: Option<[i32; 2]>) -> Option<i32> {
-    converted_mm(&rig.rosters, &Crossings::from_iter(crossing.map(|it| (10, it))), 3000, [0, epoch])
-}
-
-async fn feed(relay: &RunningRelay) -> String {
-    let answer = client().get(&relay.http, "/alerts.atom").await;
+async fn text(relay: &RunningRelay, path: &str) -> String {
+    let answer = client().get(&relay.http, path).await;
     answer.map(|it| String::from_utf8_lossy(&it.body).into()).unwrap_or_default()
 }
 
+async fn feed(relay: &RunningRelay) -> String {
+    text(relay, "/alerts.atom").await
+}
+
+async fn first_stage_on_the_new_datum_mm(relay: &RunningRelay) -> Option<i32> {
+    let listed: StagesByDatum =
+        client().get_json(&relay.http, "/v1/reaches/r07/stages").await.unwrap();
+    Some(listed.on("NAVD88".to_owned().try_into().ok().as_ref())?.stages[0].level_mm)
+}
+
 #[tokio::test]
-async fn a_relay_converts_its_flood_stages_to_a_new_datum() {
+async fn a_relay_goes_by_the_flood_stages_of_a_new_datum() {
     let mut rig = with_stages();
+    state_stages_for_the_new_datum(&mut rig);
     let (relay, first) = (rig.relay(), rig.first_epoch);
     let calm = rig.group.reading_of(first, 1000);
     rig.witnesses[0].record(&[calm]);
@@ -69,132 +86,55 @@ async fn a_relay_converts_its_flood_stages_to_a_new_datum() {
 }
 
 #[tokio::test]
-async fn a_converted_stage_follows_the_median_gauge_and_is_never_too_high() {
-    for (gauges, too_low_mm) in [(1..=30, 0), (7..=30, 0), (1..=24, 6 * 40)] {
-        let mut rig = with_stages();
-        calibrate_some(&mut rig, 10, gauges, ZERO_MM);
-        let stage_mm = Some(ZERO_MM + 3000 - too_low_mm);
-        assert_eq!(stage_in(&rig, 10, None), stage_mm);
-        calibrate_some(&mut rig, 20, 10..=20, 0);
-        assert_eq!(stage_in(&rig, 20, None), stage_mm, "a few were remounted");
-    }
-}
-
-#[tokio::test]
-async fn only_new_tables_for_every_gauge_raise_a_converted_stage_until_they_are_undone() {
-    for (lists, risen_mm) in [
-        (vec![(1..=30, 500)], 500),
-        (vec![(1..=15, 500)], 0),
-        (vec![(1..=20, 500)], 0),
-        (vec![(1..=30, 500), (1..=10, 0), (11..=20, 0), (21..=30, 0)], 0),
-    ] {
-        let mut rig = with_stages();
-        calibrate(&mut rig, 10);
-        for ((gauges, by_mm), epoch) in lists.iter().cloned().zip(20..) {
-            calibrate_some(&mut rig, epoch, gauges, ZERO_MM + by_mm);
-        }
-        let stage_mm = stage_in(&rig, 30, None);
-        assert_eq!(stage_mm, Some(ZERO_MM + 3000 + risen_mm), "{lists:?}");
-    }
-}
-
-#[tokio::test]
-async fn converted_stages_follow_a_zero_that_is_corrected_in_several_lists() {
-    for (per_list, by_mm) in [(15_u8, -500), (15, 500), (3, -500), (1, 500)] {
-        let mut rig = with_stages();
-        calibrate(&mut rig, 10);
-        for (first, epoch) in (1..=30).step_by(per_list.into()).zip(20..) {
-            calibrate_some(&mut rig, epoch, first..=first + per_list - 1, ZERO_MM + by_mm);
-        }
-        assert_eq!(stage_in(&rig, 99, None), Some(ZERO_MM + 3000 + by_mm), "{per_list} a list");
-    }
-}
-
-#[tokio::test]
-async fn the_readings_around_a_calibration_lower_a_stage_but_lift_none_above_the_median() {
-    for (gauges, off_mm, moved_mm) in [
-        (1..=30, -200, -200),
-        (1..=30, 200, 0),
-        (1..=30, -9000, -600),
-        (1..=24, 0, -240),
-        (1..=24, -300, -300),
-    ] {
-        let mut rig = with_stages();
-        calibrate_some(&mut rig, 10, gauges, ZERO_MM);
-        let stage_mm = stage_in(&rig, 10, Some([1000, ZERO_MM + 1000 + off_mm]));
-        assert_eq!(stage_mm, Some(ZERO_MM + 3000 + moved_mm));
-    }
-}
-
-#[tokio::test]
-async fn the_readings_tell_gauges_that_are_remounted_in_turn_from_a_corrected_zero() {
-    for (by_mm, jumps_mm, moved_mm) in [
-        (500, [9, 0, -9], 0),
-        (-500, [0, -9, 0], 0),
-        (500, [0, 490, 0], 500),
-        (-500, [0, -490, 9], -500),
-    ] {
-        let (mut rig, mut crossings) = (with_stages(), Crossings::new());
-        calibrate(&mut rig, 10);
-        for ((first, jump_mm), epoch) in [1, 11, 21].into_iter().zip(jumps_mm).zip(20..) {
-            calibrate_some(&mut rig, epoch, first..=first + 9, ZERO_MM + by_mm);
-            crossings.insert(epoch, [ZERO_MM, ZERO_MM + jump_mm]);
-        }
-        let stage_mm = converted_mm(&rig.rosters, &crossings, 3000, [0, 99]);
-        assert_eq!(stage_mm, Some(ZERO_MM + 3000 + moved_mm), "{jumps_mm:?}");
-    }
-}
-
-/// To the tables, the twenty may as well have been remounted.
-#[tokio::test]
-#[should_panic(expected = "the stage is too low")]
-async fn known_issue_converted_stages_follow_a_zero_that_is_raised_at_most_gauges() {
-    let mut rig = with_stages();
-    calibrate(&mut rig, 10);
-    calibrate_some(&mut rig, 20, 1..=20, ZERO_MM + 500);
-    let stage_mm = stage_in(&rig, 20, None).unwrap() - ZERO_MM;
-    assert!((3000..=3500).contains(&stage_mm));
-    assert_eq!(stage_mm, 3500, "the stage is too low");
-}
-
-/// The ten gauges that show least are dead, and the reach is not signing when it is calibrated.
-#[tokio::test]
-#[should_panic(expected = "the stage is too high")]
-async fn known_issue_dead_gauges_move_no_stage_though_no_reading_is_near_the_calibration() {
-    let mut rig = with_stages();
-    calibrate(&mut rig, 10);
-    let stage_mm = stage_in(&rig, 10, None).unwrap() - ZERO_MM;
-    assert!((2800..=3000).contains(&stage_mm));
-    assert_eq!(stage_mm, 2800, "the stage is too high");
-}
-
-/// All agree at 1 m, where the reach is calibrated. The ten that show least at 3 m are dead.
-#[tokio::test]
-#[should_panic(expected = "the stage is too high")]
-async fn known_issue_dead_gauges_that_differ_only_in_a_flood_move_no_stage() {
-    let mut rig = with_stages();
-    let tables = (1..=30).map(|number| {
-        let points = vec![(1000, 1000), (3000, 3000 + 40 * (i32::from(number) - 16))];
-        (identity(number).key(), Table::try_from(points).ok())
-    });
-    let (datum, tables) = ("NAVD88".to_owned().try_into().ok(), tables.collect());
-    rig.amend(10, Calibration { datum, tables, ..Calibration::default() }.into());
-    let stage_mm = stage_in(&rig, 10, Some([1000; 2])).unwrap();
-    assert!((2800..=3000).contains(&stage_mm));
-    assert_eq!(stage_mm, 2800, "the stage is too high");
-}
-
-/// The ten gauges that show least are dead, so the eleventh gives the median.
-#[tokio::test]
-async fn dead_gauges_put_no_converted_stage_too_high() {
+async fn a_relay_without_stages_for_the_datum_is_unhealthy_and_says_that_it_cannot_warn() {
     let mut rig = with_stages();
     let (relay, first) = (rig.relay(), rig.first_epoch);
     calibrate(&mut rig, first + 1);
     rig.witnesses[0].learn(&rig.rosters);
-    let levels = (first..).zip([1000, ZERO_MM + 800, ZERO_MM + 2800]);
-    let readings = levels.map(|(epoch, mm)| rig.group.reading_of(epoch, mm));
-    rig.witnesses[0].record(&Vec::from_iter(readings));
-    eventually("a warning", async || feed(&relay).await.contains("watch")).await;
+    let levels = (first..).zip([1000, ZERO_MM + 1000]);
+    rig.witnesses[0].record(&Vec::from_iter(levels.map(|(at, mm)| rig.group.reading_of(at, mm))));
+    let says_why = async || text(&relay, "/healthz").await.contains("no flood stages for it");
+    eventually("a refusal that says why", says_why).await;
+    assert_eq!(client().get(&relay.http, "/healthz").await.unwrap().status, 503);
+    for path in ["/", "/reaches/r07"] {
+        assert!(text(&relay, path).await.contains("No new flood warning can be given"), "{path}");
+    }
+    assert!(!feed(&relay).await.contains("<entry>"));
+    assert_eq!(first_stage_on_the_new_datum_mm(&relay).await, None);
+}
+
+/// The ten gauges that show least were dead, so the readings around the change lowered the stage by 200 mm.
+#[tokio::test]
+async fn stages_that_format_9_converted_outlast_the_upgrade_and_then_move_no_more() {
+    let mut rig = with_stages();
+    let (relay, first) = (rig.relay(), rig.first_epoch);
+    calibrate(&mut rig, first + 1);
+    rig.witnesses[0].learn(&rig.rosters);
+    let levels = (first..).zip([1000, ZERO_MM + 800]);
+    let readings = Vec::from_iter(levels.map(|(at, mm)| rig.group.reading_of(at, mm)));
+    rig.witnesses[0].record(&readings);
+    eventually("the datum", async || text(&relay, "/healthz").await.contains("NAVD88")).await;
+    drop(relay);
+
+    let written = basin_residents::Config::parse(EXAMPLE).unwrap().reaches.remove(0);
+    let crossings = serde_json::json!({(first + 1).to_string(): [1000, ZERO_MM + 800]});
+    let old = serde_json::json!({"7": {"usable": written, "crossings": crossings}});
+    let saved = rig.config.pin_dir.join("stages.json");
+    std::fs::write(&saved, old.to_string()).unwrap();
+    for (epoch, zero_mm) in [(first + 2, ZERO_MM + 500), (first + 3, ZERO_MM + 900)] {
+        let relay = rig.relay();
+        calibrate_some(&mut rig, epoch, 1..=30, zero_mm);
+        rig.witnesses[0].learn(&rig.rosters);
+        let reading = rig.group.reading_of(epoch, ZERO_MM + 2800);
+        rig.witnesses[0].record(&[reading]);
+        relay.until_holding(reading).await;
+        eventually("a warning", async || feed(&relay).await.contains("watch")).await;
+        assert_eq!(first_stage_on_the_new_datum_mm(&relay).await, Some(ZERO_MM + 2800));
+        let status = async || text(&relay, "/v1/reaches/r07/status").await;
+        eventually("advice", async || status().await.contains("[302800, 303800, 305800]")).await;
+        let is_saved = async || std::fs::read_to_string(&saved).unwrap().contains("302800");
+        eventually("the stages are saved", is_saved).await;
+    }
 }
 
 #[tokio::test]
@@ -205,10 +145,8 @@ async fn a_relay_that_starts_with_a_mistyped_datum_keeps_its_earlier_stages_or_s
             let (_relay, saved) = (rig.relay(), rig.config.pin_dir.join("stages.json"));
             eventually("the stages are saved", async || saved.exists()).await;
         }
-        let mistyped = rig.config.pid_file.with_file_name("residents.toml");
-        let text = std::fs::read_to_string(rig.config.residents.replace(mistyped.clone()).unwrap());
-        let text = text.unwrap().replace("\nhysteresis_mm", "\ndatum = 'NAVD89'\nhysteresis_mm");
-        std::fs::write(mistyped, text).unwrap();
+        let mistyped = EXAMPLE.replace("\nhysteresis_mm", "\ndatum = 'NAVD89'\nhysteresis_mm");
+        set_residents(&mut rig, &mistyped);
         let relay = rig.relay();
         rig.witnesses[0].record(&[rig.group.reading_of(rig.first_epoch, 6000)]);
         eventually("a warning, or a refusal that says why", async || {
@@ -224,17 +162,19 @@ async fn a_relay_that_starts_with_a_mistyped_datum_keeps_its_earlier_stages_or_s
 }
 
 #[tokio::test]
-async fn converted_stages_follow_the_correction_of_a_mistyped_zero() {
+async fn new_tables_on_the_same_datum_move_no_stage() {
     let mut rig = with_stages();
+    state_stages_for_the_new_datum(&mut rig);
     let (relay, first) = (rig.relay(), rig.first_epoch);
     for (epoch, zero_mm, stage_mm, name) in
-        [(first + 1, 10 * ZERO_MM, 3000, "watch"), (first + 2, ZERO_MM, 6000, "Major")]
+        [(first + 1, ZERO_MM, 3000, "watch"), (first + 2, ZERO_MM + 500, 6000, "Major")]
     {
         calibrate_some(&mut rig, epoch, 1..=30, zero_mm);
         rig.witnesses[0].learn(&rig.rosters);
-        rig.witnesses[0].record(&[rig.group.reading_of(epoch, zero_mm + stage_mm)]);
+        rig.witnesses[0].record(&[rig.group.reading_of(epoch, ZERO_MM + stage_mm)]);
         eventually(name, async || feed(&relay).await.contains(name)).await;
     }
+    assert_eq!(first_stage_on_the_new_datum_mm(&relay).await, Some(ZERO_MM + 3000));
 }
 
 #[tokio::test]

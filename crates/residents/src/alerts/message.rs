@@ -107,6 +107,12 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// A change to what only the page shows, or to another datum's stages, must not give a warning again.
+    pub fn new(title: &str, issuer: Issuer, place: &Place) -> Self {
+        let place = Place { river: None, usual_mm: None, ..place.with_only(place.own_stages()) };
+        Self { title: title.into(), issuer, place }
+    }
+
     pub fn digest(&self) -> String {
         hex::encode(hash(&serde_json::json!(self).to_string()))
     }

@@ -30,11 +30,7 @@ fn time_ms(minute: u64) -> u64 {
 
 fn settings(config: &str) -> Settings {
     let config = Config::parse(config).unwrap();
-    Settings {
-        place: config.place(ReachId(7)),
-        title: config.title,
-        issuer: config.alerts.unwrap(),
-    }
+    Settings::new(&config.title, config.alerts.clone().unwrap(), &config.place(ReachId(7)))
 }
 
 fn signed(level_mm: i32) -> Outcome {

@@ -100,8 +100,8 @@ struct Row<'a> {
     trend: &'static str,
     /// Of the latest reading, however old.
     stage: Option<&'a Stage>,
-    /// The latest reading is on another datum than the stages.
-    is_off_datum: bool,
+    /// The latest reading is on a datum that has no stages.
+    cannot_warn: bool,
 }
 
 impl Row<'_> {
@@ -174,7 +174,8 @@ impl Reach {
     }
 
     fn row(&self) -> Row<'_> {
-        let Readings { latest, earlier, recent, stage_epochs, .. } = self.readings();
+        let Readings { latest, earlier, recent, .. } = self.readings();
+        let stage_epochs = self.place.stage_epochs(&self.archive);
         let [latest, earlier, recent] =
             [latest, earlier, recent].map(|json| Some(json?.signed_reading()?.reading));
         let mut trends = [recent, earlier].into_iter().filter_map(|it| Some(trend(it?, latest?)));
@@ -183,7 +184,8 @@ impl Reach {
             latest,
             stale: latest.is_some_and(|latest| self.is_stale(latest.time_ms)),
             trend: trends.find(|it| !it.is_empty()).unwrap_or(""),
-            is_off_datum: latest.is_some_and(|it| !stage_epochs.contains(&it.epoch)),
+            cannot_warn: !self.place.stages.is_empty()
+                && latest.is_some_and(|it| !stage_epochs.contains(&it.epoch)),
             stage: self.course().stage(&self.place),
         }
     }

@@ -1,4 +1,5 @@
-//! What a level on an earlier datum comes to under later tables.
+//! The stages that a relay of data format 9 or before was going by. It converted them to each new datum
+//! and saved only its inputs. So this repeats its arithmetic once, at the first start, and the result is saved.
 //!
 //! Tables do not say which gauges counted for a reading, nor whether a gauge was moved or its last table was
 //! wrong. Where they leave a choice this takes the lower level, since a flood stage that is too high hides a flood.
@@ -7,6 +8,7 @@ use std::collections::BTreeMap;
 
 use basin_protocol::roster::Rosters;
 use basin_reading::{Datum, Epoch, NodeKey, Roster};
+use basin_residents::Place;
 
 /// A reading cannot tell tables apart that differ by less at its level.
 const ALIKE_MM: u32 = 50;
@@ -14,9 +16,35 @@ const ALIKE_MM: u32 = 50;
 /// The levels that were signed just before and just after each change of scale, by its date.
 pub type Crossings = BTreeMap<Epoch, [i32; 2]>;
 
+/// The place with its levels on this epoch's datum. `None` if no tables lead there from its own.
+pub fn converted(
+    place: &Place,
+    rosters: &Rosters,
+    crossings: &Crossings,
+    epoch: Epoch,
+) -> Option<Place> {
+    let (mut place, datum) = (place.clone(), &rosters.at(epoch).annex.datum);
+    if Datum::are_same(place.datum.as_ref(), datum.as_ref()) {
+        return Some(place);
+    }
+    let mut so_far = rosters.since(0).iter().filter(|it| it.from_epoch <= epoch);
+    let own = so_far.rfind(|it| Datum::are_same(place.datum.as_ref(), it.annex.datum.as_ref()))?;
+    let convert = |mm| converted_mm(rosters, crossings, mm, [own.from_epoch, epoch]);
+    // A flat table could make two stages one.
+    let mut lowest_mm = i32::MIN;
+    for stage in &mut place.stages {
+        stage.level_mm = convert(stage.level_mm)?.max(lowest_mm);
+        lowest_mm = stage.level_mm.checked_add(1)?;
+    }
+    for mm in place.usual_mm.iter_mut().flatten() {
+        *mm = convert(*mm)?;
+    }
+    Some(Place { datum: datum.clone(), ..place })
+}
+
 /// The level that the reach would sign in epoch `to`, were the river as it was at this level in the earlier
 /// epoch `from`. `None` if no tables lead there.
-pub fn converted_mm(
+fn converted_mm(
     rosters: &Rosters,
     crossings: &Crossings,
     level_mm: i32,
@@ -143,7 +171,7 @@ impl Step<'_> {
 }
 
 /// Sorts them too.
-pub fn lower_median(levels_mm: &mut [i32]) -> Option<i32> {
+fn lower_median(levels_mm: &mut [i32]) -> Option<i32> {
     levels_mm.sort_unstable();
     levels_mm.get(levels_mm.len().saturating_sub(1) / 2).copied()
 }
