@@ -102,19 +102,31 @@ def check_start(voucher: Voucher, key: Ed25519PublicKey, proof: str) -> int:
 
 def _is_settled(voucher: Voucher, ballot: bytes, value: bytes, votes: bytes) -> bool:
     """`votes` is their count, and then each one's seat and signature."""
-    vote = b"basin statement v2\n" + _text("witness's vote") + voucher.roster + PRECOMMIT
-    vote += ballot + hashlib.sha256(_text("basin digest v2") + value).digest()
     by_seat = {
         votes[at]: votes[at + 1 : at + VOTE_BYTES] for at in range(1, len(votes), VOTE_BYTES)
     }
-    try:
-        for seat, signature in by_seat.items():
-            voucher.witnesses[seat].verify(signature, vote)
-    except (IndexError, InvalidSignature):
-        # Witnesses take some signatures that this library refuses, so the source may be honest.
-        return False
+
+    def are_cast(scope: bytes, needed: int) -> bool:
+        vote = b"basin statement v2\n" + _text("witness's vote") + scope + PRECOMMIT
+        vote += ballot + _digest(value)
+        try:
+            for seat, signature in by_seat.items():
+                voucher.witnesses[seat].verify(signature, vote)
+        except (IndexError, InvalidSignature):
+            # Witnesses take some signatures that this library refuses, so the source may be honest.
+            return False
+        return len(by_seat) >= needed
+
     seats = len(voucher.witnesses)
-    return len(by_seat) > (seats + (seats - 1) // 3) // 2
+    faulty = (seats - 1) // 3
+    # The quorum of six witnesses has risen from four to five. Their votes have had another scope since.
+    return are_cast(voucher.roster, (seats + faulty) // 2 + 1) or are_cast(
+        _digest(_text("votes") + voucher.roster), seats - faulty
+    )
+
+
+def _digest(value: bytes) -> bytes:
+    return hashlib.sha256(_text("basin digest v2") + value).digest()
 
 
 def _check(kind: str, reach: str, key: Ed25519PublicKey, lines: list[str], signed: Json) -> None:

@@ -132,7 +132,7 @@ pub struct Splitting<'a> {
     pub name: [u8; 32],
     /// How many parts give the share back.
     pub needed: usize,
-    /// How many it took in format 4: as many, or one more.
+    /// How many it took in format 4, and among six keepers up to format 9: as many, or one more.
     pub old_needed: usize,
     pub sealing_key: &'a [u8; 32],
 }
@@ -200,9 +200,8 @@ impl Splitting<'_> {
     ) -> Option<Zeroizing<Scalar>> {
         let (mut new, mut all) = (BTreeMap::new(), BTreeMap::new());
         for (keeper, part) in parts {
-            let Some(value) = self.open(keeper, &part) else { continue };
-            let is_old = Ciphertext::from_bytes(&part.0).is_some();
-            if !is_old || self.old_needed == self.needed {
+            let Some((value, needed)) = self.open(keeper, &part) else { continue };
+            if needed == self.needed {
                 new.insert(keeper, value.clone());
             }
             all.insert(keeper, value);
@@ -228,17 +227,20 @@ impl Splitting<'_> {
         Some(Zeroizing::new(given.first()? + highest * lack.first()?))
     }
 
-    /// `F(keeper, 0)` less the pad, if the part is genuine.
-    fn open(&self, keeper: Holder, part: &Part) -> Option<Zeroizing<Scalar>> {
+    /// `F(keeper, 0)` less the pad, and how many such parts it takes, if the part is genuine.
+    fn open(&self, keeper: Holder, part: &Part) -> Option<(Zeroizing<Scalar>, usize)> {
         if let Some(old) = Ciphertext::from_bytes(&part.0) {
             let key = self.keyed::<Sha256>(b"basin part key v1").chain_update([keeper]);
-            return old.open(&Zeroizing::new(key.finalize().into()));
+            return Some((old.open(&Zeroizing::new(key.finalize().into()))?, self.old_needed));
         }
-        let (row, checks) = part.row(self.needed)?;
-        let (hashes, seal) = checks.split_last_chunk()?;
-        let is_on_it = |other| is_listed(hashes, (keeper, other), &group::evaluate(&row, other));
-        let is_genuine = *seal == self.seal(hashes) && (0..).take(self.needed).all(is_on_it);
-        row.first().filter(|_| is_genuine).map(|it| Zeroizing::new(it - *self.pad()))
+        [self.needed, self.old_needed].into_iter().find_map(|needed| {
+            let (row, checks) = part.row(needed)?;
+            let (hashes, seal) = checks.split_last_chunk()?;
+            let is_on_it =
+                |other| is_listed(hashes, (keeper, other), &group::evaluate(&row, other));
+            let is_genuine = *seal == self.seal(hashes) && (0..).take(needed).all(is_on_it);
+            row.first().filter(|_| is_genuine).map(|it| (Zeroizing::new(it - *self.pad()), needed))
+        })
     }
 
     fn pad(&self) -> Zeroizing<Scalar> {
@@ -313,6 +315,18 @@ mod tests {
             assert_eq!(SPLITTING.join_secret((0..3).map(part)).as_deref(), Some(&secret));
         }
         assert_eq!(part_of_format_4(&secret, 3, 0).crossing(1, 0), None);
+    }
+
+    #[test]
+    fn parts_of_which_six_keepers_needed_four_fit_with_those_of_which_they_need_three() {
+        let (secret, splitting) = (Scalar::from(7u8), Splitting { old_needed: 4, ..SPLITTING });
+        let old = Splitting { needed: 4, ..splitting }.split_secret(&secret, 6);
+        let new = splitting.split_secret(&secret, 6);
+        for (old_ones, count) in [(4, 4), (3, 3), (2, 4), (1, 3), (0, 3)] {
+            let parts = (0..).zip(old[..old_ones].iter().chain(&new[old_ones..count]).cloned());
+            let is_enough = count == 4 || old_ones == 0;
+            assert_eq!(splitting.join_secret(parts).as_deref(), is_enough.then_some(&secret));
+        }
     }
 
     /// Each keeper has no part, an old one or a new one.

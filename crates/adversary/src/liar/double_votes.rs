@@ -72,5 +72,5 @@ fn flatter<V: Value>(plot: &mut Plot, heard: &consensus::Message<V>) -> Vec<cons
 /// Under whichever roster the ballot names (R3).
 fn vote(plot: &Plot, phase: Phase, ballot: Ballot) -> Option<Signature> {
     let roster = plot.known().rosters.get(ballot.generation)?;
-    Some(Vote(phase, ballot).sign(roster.scope, &plot.identity))
+    Some(Vote(phase, ballot).sign(roster.vote_scope(), &plot.identity))
 }

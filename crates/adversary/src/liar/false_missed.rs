@@ -28,8 +28,9 @@ impl Trick for FalseMissed {
             Message::ToWitness(ToWitness::Epochs(consensus::Message::Precommit(lock, _)))
                 if self.ballot == Some(lock.ballot()) =>
             {
-                let vote = plot.sign(Vote(Phase::Precommit, lock.ballot()));
-                tell(plot, consensus::Message::Precommit(lock.clone(), vote.signature));
+                let vote = Vote(Phase::Precommit, lock.ballot())
+                    .sign(plot.roster().vote_scope(), &plot.identity);
+                tell(plot, consensus::Message::Precommit(lock.clone(), vote));
             }
             _ => {}
         }
@@ -50,7 +51,7 @@ impl FalseMissed {
         let proposal = plot.sign(Proposal { round, generation, motions });
         tell(plot, consensus::Message::Proposal(proposal));
         let ballot = Ballot { span, round, generation, value: Verdict::Missed.digest() };
-        let prevote = Vote(Phase::Prevote, ballot).sign(roster.scope, &plot.identity);
+        let prevote = Vote(Phase::Prevote, ballot).sign(roster.vote_scope(), &plot.identity);
         tell(plot, consensus::Message::Prevote(ballot, prevote));
         self.ballot = Some(ballot);
         plot.count("locks_passed_over");

@@ -48,7 +48,8 @@ impl Plot {
         let (roster, honest) = (&self.instance.roster, seen.get(&vote.1.value).cloned());
         let (honest, needed) = (honest.unwrap_or_default().0, roster.witness_quorum().settling());
         (self.lying_witnesses().len() + honest.len() >= needed).then(|| {
-            let own = self.all_sign(&roster.witnesses, &vote).0.into_iter();
+            let liars = self.gang.among(&roster.witnesses);
+            let own = liars.map(|(seat, liar)| (seat, vote.sign(roster.vote_scope(), liar)));
             Signatures(own.chain(honest).take(needed).collect())
         })
     }

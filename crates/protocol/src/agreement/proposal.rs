@@ -66,8 +66,7 @@ impl Proposal {
     }
 
     pub(crate) fn check_prevotes(&self, roster: &KnownRoster) -> Result<(), Offence> {
-        let needed = roster.witness_quorum().settling();
-        self.prevotes.check(&self.prevote(), roster.scope, &roster.witnesses, needed)
+        roster.check_votes(&self.prevote(), &self.prevotes)
     }
 }
 

@@ -63,6 +63,6 @@ fn splitting<'a>(
     sealing_key: &'a [u8; 32],
 ) -> Splitting<'a> {
     let name = Digest::of("key parts", &(plan.terms(rosters).ceremony, keepers.scope)).0;
-    let old_needed = keepers.witness_quorum().settling();
+    let old_needed = keepers.witness_quorum().former().settling();
     Splitting { name, needed: keepers.witness_quorum().parts(), old_needed, sealing_key }
 }

@@ -11,8 +11,31 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Approvals, BadRecovery, BadRoster, Change, KnownRoster, digest};
 use crate::identity::verify;
+use crate::offence::Offence;
 use crate::statement::{Digest, Signatures, Signed, Statement};
 use crate::vote::{Ballot, Phase, Round, Span, Vote};
+
+/// The quorum of six witnesses was four up to version 11 of the wire format, and what those settled must
+/// still verify. So where the quorum has risen, votes have another scope now. No honest witness signs in
+/// the former one any more, so liars cannot use the lower quorum.
+impl KnownRoster {
+    /// The scope of a prevote or precommit under this roster.
+    pub fn vote_scope(&self) -> Digest {
+        let quorum = self.witness_quorum();
+        if quorum == quorum.former() { self.scope } else { Digest::of("votes", &self.scope) }
+    }
+
+    /// Whether a quorum of this roster's witnesses, and nobody else, cast this vote.
+    pub fn check_votes(&self, vote: &Vote, votes: &Signatures) -> Result<(), Offence> {
+        let (quorum, former) = (self.witness_quorum(), self.witness_quorum().former());
+        match votes.check(vote, self.vote_scope(), &self.witnesses, quorum.settling()) {
+            Err(_) if quorum != former => {
+                votes.check(vote, self.scope, &self.witnesses, former.settling())
+            }
+            checked => checked,
+        }
+    }
+}
 
 /// A roster, written as its difference from the one before.
 ///
@@ -126,8 +149,7 @@ impl Amendment {
                 {
                     return Err(BadRoster::Signature);
                 }
-                let (vote, needed) = (seal.vote(&roster), previous.witness_quorum().settling());
-                (seal.votes.check(&vote, previous.scope, &previous.witnesses, needed))
+                (previous.check_votes(&seal.vote(&roster), &seal.votes))
                     .map_err(|_| BadRoster::NotSettled)?;
             }
         }
