@@ -233,7 +233,7 @@ def test_an_error_in_a_sensor_names_its_key(station_file):
         (modbus(format="float"), "`sensor.format`"),
         (modbus().replace("odd", "mark"), "`sensor.link.rtu.parity`"),
         (modbus().replace("unit = 17", ""), "`unit`"),
-        (modbus(max_age_s=60), "`max_age_s`"),
+        (modbus(max_age_s=0), "`max_age_s`"),
         (in_metres(kind="sdi12", device="x", address="12"), "`sensor.address`"),
         (in_metres(kind="sdi12", device="x", address="0", measure="A1"), "`measure`"),
         (in_metres(kind="command", command="tail -1 x"), "`sensor.command`"),
@@ -355,21 +355,37 @@ def test_stations_that_were_paused_report_no_level_of_a_gauge_that_froze_meanwhi
         assert basin.latest()["epoch"] < woken
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells such a file from a recording")
-def test_known_issue_a_logger_that_died_unseen_gives_no_level(station_file, tmp_path):
+def test_a_logger_that_died_unseen_gives_no_level(station_file, tmp_path):
     day_ago = int(time.time()) - 86_400
     (tmp_path / "t.csv").write_text(f"seconds,level_mm\n{day_ago},3410\n{day_ago + 5},3412\n")
-    sensor = f'[sensor]\nkind = "trace"\npath = "{tmp_path}/t.csv"\ntrace_start_ms = 0\n'
+    sensor = f'[sensor]\nkind = "logger"\npath = "{tmp_path}/t.csv"\ntrace_start_ms = 0\n'
     with samples(station_file(sensor)) as lines:
-        assert next(lines) != "3412 mm"
+        assert "older than `max_age_s`" in next(lines)
+        with (tmp_path / "t.csv").open("a") as file:
+            file.write(f"{int(time.time())},3500\n")
+        assert soon(lines, "3500 mm")
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells such a gauge from a still river")
-def test_known_issue_a_frozen_gauge_without_a_counter_gives_no_level(station_file):
+def test_a_frozen_gauge_without_a_counter_gives_no_level(station_file):
     with tcp_gauge(1000) as gauge:
-        gauge.measuring = False
-        with samples(station_file(gauge.sensor())) as lines:
+        config_file = station_file(gauge.sensor(max_age_s=2))
+        checked = subprocess.run([BASIN, "check", config_file], capture_output=True, text=True)
+        assert checked.returncode == 0 and "no sign of life" in checked.stderr
+        with samples(config_file) as lines:
+            assert soon(lines, "no report: the gauge shows no sign of life")
             assert not soon(lines, "1000 mm")
+            gauge.registers = [1001]
+            assert soon(lines, "1001 mm")
+
+
+def test_a_frozen_sdi12_sensor_that_is_only_fetched_from_gives_no_level(station_file):
+    with sdi12_sensor() as sensor:
+        keys = {"device": sensor.device, "address": "3", "value": 3, "measure": "R0"}
+        sensor.parts = ["+21.5+12+4"]
+        with samples(station_file(in_metres(kind="sdi12", max_age_s=3, **keys))) as lines:
+            assert soon(lines, "no report: the gauge shows no sign of life")
+            sensor.parts = ["+21.6+12+4"]
+            assert soon(lines, "4000 mm")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the same bytes are a true 3,076 mm")

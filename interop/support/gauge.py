@@ -43,6 +43,9 @@ class Gauge:
             "valid": [0, 20_000],
             "timeout_ms": 400,
         }
+        if "counter_address" not in changes:
+            # This river is perfectly still.
+            fields["max_age_s"] = 3600
         lines = (f"{name} = {json.dumps(value)}\n" for name, value in (fields | changes).items())
         return f"[sensor]\nlink = {self.link}\n{''.join(lines)}"
 

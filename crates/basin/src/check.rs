@@ -10,7 +10,9 @@ use basin_cluster::Role;
 use basin_node::config::{check_address, read_toml};
 use basin_node::files::check_claim;
 use basin_node::keys::{add_kept_rosters, load_identity, load_pin, pin_path};
-use basin_node::{CharterFile, Charters, Home, SensorConfig, StationConfig, Trace, WitnessConfig};
+use basin_node::{
+    CharterFile, Charters, Home, SensorConfig, StationConfig, TraceFile, WitnessConfig,
+};
 use basin_protocol::roster::Rosters;
 use basin_reading::{NodeKey, ReachId};
 use basin_relay::client::is_server;
@@ -145,8 +147,9 @@ impl Findings {
         }
         let obstacle = config.second_link.as_ref().and_then(basin_node::second_link_obstacle);
         self.notes.extend(obstacle.map(|it| format!("`second_link`: {it}")));
-        if let SensorConfig::Trace { path, .. } = &config.sensor {
-            self.of("sensor.path", Trace::load(path));
+        self.notes.extend(config.sensor.lack_of_life().map(|it| format!("`sensor`: {it}")));
+        if let SensorConfig::Trace { path, trace_start_ms, max_age_s } = &config.sensor {
+            self.of("sensor.path", TraceFile::open(path, *trace_start_ms, *max_age_s));
         }
         if let SensorConfig::Command(sensor) = &config.sensor {
             self.of(

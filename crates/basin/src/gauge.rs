@@ -28,10 +28,10 @@ pub async fn run(args: Args) -> Result<()> {
             let mut file = TraceFile::open(&path, trace_start_ms, max_age_s)?;
             return print(&args, &config.name, async || file.sample_mm(now_ms())).await;
         }
-        SensorConfig::Sdi12(it) => SlowGauge::Sdi12(it, None),
+        SensorConfig::Sdi12(it) => SlowGauge::sdi12(it, None),
         SensorConfig::Command(it) => SlowGauge::Command(it),
         SensorConfig::Modbus(it) => {
-            let mut gauge = ModbusGauge::new(it);
+            let mut gauge = ModbusGauge::new(it, None);
             if gauge.awaits_a_late_answer() {
                 gauge.sample_mm().await.ok();
                 tokio::time::sleep(Duration::from_millis(args.every_ms)).await;

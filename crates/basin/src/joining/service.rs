@@ -55,10 +55,12 @@ impl<'a> Service<'a> {
 
     /// A station that may not read its gauge would start all the same, and never report.
     pub fn check_sensor(&self) -> Result<()> {
-        if !self.has_unit || self.role != Role::Station {
+        if self.role != Role::Station {
             return Ok(());
         }
-        sandbox::check_permitted(&StationConfig::load(&self.config())?.sensor)
+        let sensor = StationConfig::load(&self.config())?.sensor;
+        sensor.lack_of_life().inspect(|it| note(format_args!("note: {it}")));
+        if self.has_unit { sandbox::check_permitted(&sensor) } else { Ok(()) }
     }
 
     /// One that is running already is told to look for new charters.

@@ -37,15 +37,15 @@ pub struct GaugeConfig {
     pub offset_mm: i32,
     /// The lowest and highest value that is a measurement, and not the gauge's code for a fault.
     pub valid: [f64; 2],
-    // Tells a frozen gauge from a still river, for a second read an epoch. Off, since not every
-    // gauge has a counter. Set it if yours does. No gain was measured, and there is no journal
-    // entry.
+    // Lets a gauge report on still water, for a second read an epoch. Off, since not every gauge
+    // has a counter. Set it if yours does: journal/gauges-show-life.md.
     /// A register that changes with every measurement, if the gauge has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub counter_address: Option<u16>,
     /// The time that one sample may take, connecting included.
     pub timeout_ms: u64,
-    /// For how long a counter may stand still. Without it, the counter must move in every epoch.
+    /// For how long the counter and the value may both stand still. The default is one epoch with
+    /// a counter, and a minute without.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_age_s: Option<u32>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -144,10 +144,6 @@ impl GaugeConfig {
         ensure!(is_rtu || !self.echo, "`echo` is for `rtu` and `rtu_over_tcp` links");
         ensure!(self.timeout_ms > 0, "`timeout_ms` must be above 0");
         ensure!(self.max_age_s != Some(0), "`max_age_s` must be above 0");
-        ensure!(
-            self.max_age_s.is_none() || self.counter_address.is_some(),
-            "`max_age_s` needs a `counter_address`, for nothing else shows when the gauge measured"
-        );
         let can_be_good = self.status.is_none_or(|it| it.good & !it.mask == 0);
         ensure!(can_be_good, "`status.good` has bits that `status.mask` lacks");
         self.scale().check()

@@ -15,8 +15,8 @@ pub enum SensorConfig {
     Trace {
         path: PathBuf,
         trace_start_ms: u64,
-        /// A row that is older than this gives no report. Without it, a recording holds each level
-        /// until its next row, and a file that is seen to grow expires by its own pace.
+        /// A logger writes the file, and a row that is older than this gives no report. The kind
+        /// `logger` always has it. Without it, the file is a recording.
         #[serde(skip_serializing_if = "Option::is_none")]
         max_age_s: Option<u32>,
     },
@@ -44,13 +44,18 @@ impl TryFrom<toml::Table> for SensorConfig {
             })
         }
         match keys.remove("kind").as_ref().and_then(toml::Value::as_str) {
-            Some("trace") => read(keys).map(|Trace { path, trace_start_ms, max_age_s }| {
-                Self::Trace { path, trace_start_ms, max_age_s }
+            Some(kind @ ("trace" | "logger")) => read(keys).map(|it: Trace| Self::Trace {
+                path: it.path,
+                trace_start_ms: it.trace_start_ms,
+                max_age_s: it.max_age_s.or((kind == "logger").then_some(DEFAULT_MAX_AGE_S)),
             }),
             Some("modbus") => read(keys).map(Self::Modbus),
             Some("sdi12" | "sdi-12") => read(keys).map(Self::Sdi12),
             Some("command") => read(keys).map(Self::Command),
-            _ => Err(r#"`sensor.kind` must be "modbus", "sdi12", "command" or "trace""#.into()),
+            _ => {
+                Err(r#"`sensor.kind` must be "modbus", "sdi12", "command", "logger" or "trace""#
+                    .into())
+            }
         }
     }
 }
@@ -63,6 +68,29 @@ impl SensorConfig {
             Self::Sdi12(gauge) => gauge.check(),
             Self::Command(command) => command.check(),
         }
+    }
+
+    /// What its owner should know, if nothing but its level can show that the gauge is alive.
+    pub fn lack_of_life(&self) -> Option<String> {
+        let (max_age_s, remedy) = match self {
+            Self::Modbus(it) if it.counter_address.is_none() => (
+                it.max_age_s.unwrap_or(DEFAULT_MAX_AGE_S),
+                "Set `counter_address` to a register that keeps changing, such as its clock",
+            ),
+            Self::Sdi12(it) if it.is_continuous() => (it.max_age_s, "Use an `M` or `C` command"),
+            Self::Trace { max_age_s: None, .. } => {
+                return Some(
+                    "a trace is a recording, whose last row holds for ever. If a logger writes \
+                     the file, set `kind = \"logger\"`"
+                        .into(),
+                );
+            }
+            _ => return None,
+        };
+        Some(format!(
+            "the gauge has no sign of life but its values, so it reports nothing once they have \
+             stood still for {max_age_s} s, as on still water. {remedy}"
+        ))
     }
 
     /// The path that counts from the configuration's file.
@@ -169,6 +197,11 @@ fn check_pace(every_ms: u32, max_age_s: u32) -> Result<()> {
 }
 
 impl Sdi12Config {
+    /// Whether the command fetches the sensor's last values, and starts no measurement.
+    pub fn is_continuous(&self) -> bool {
+        self.measure.starts_with('R')
+    }
+
     pub fn scale(&self) -> Scale {
         Scale { scale_mm: self.scale_mm, offset_mm: self.offset_mm, valid: self.valid }
     }

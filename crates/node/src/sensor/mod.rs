@@ -1,6 +1,7 @@
 //! Where a station's levels come from.
 
 mod command;
+mod life;
 mod modbus;
 mod polled;
 mod replay;
@@ -57,13 +58,18 @@ impl Reply {
 }
 
 pub(crate) fn open(config: &SensorConfig, data_dir: &Path) -> Result<Box<dyn Sensor>> {
+    let memory = Some(data_dir);
     match config {
         SensorConfig::Trace { path, trace_start_ms, max_age_s } => {
-            let file = TraceFile::open(path, *trace_start_ms, *max_age_s)?;
-            Ok(Box::new(replay::Replay::spawn(file, data_dir.join("logger"))?))
+            let max_age_s = max_age_s.or_else(|| replay::remembered_age_s(data_dir));
+            Ok(Box::new(replay::Replay::spawn(TraceFile::open(path, *trace_start_ms, max_age_s)?)?))
         }
-        SensorConfig::Sdi12(it) => Ok(Box::new(Polled::spawn(SlowGauge::Sdi12(it.clone(), None))?)),
+        SensorConfig::Sdi12(it) => {
+            Ok(Box::new(Polled::spawn(SlowGauge::sdi12(it.clone(), memory))?))
+        }
         SensorConfig::Command(it) => Ok(Box::new(Polled::spawn(SlowGauge::Command(it.clone()))?)),
-        SensorConfig::Modbus(gauge) => Ok(Box::new(modbus::Reader::spawn(gauge.clone())?)),
+        SensorConfig::Modbus(it) => {
+            Ok(Box::new(modbus::Reader::spawn(ModbusGauge::new(it.clone(), memory))?))
+        }
     }
 }

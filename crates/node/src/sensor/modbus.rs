@@ -12,14 +12,15 @@
 //!   follows a question that a new connection left unanswered.
 //! - *The station itself was paused.* A question is asked, and a level kept, only soon after its tick. The
 //!   time for which the station waited on purpose does not count.
-//! - *The gauge answers, but has stopped measuring.* Its counter, if it has one, must have moved
-//!   since the epoch before, or within `max_age_s`.
+//! - *The gauge answers, but has stopped measuring.* Its counter or its value must have moved. With
+//!   a counter and no `max_age_s`, that must be since the epoch before.
 
+use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{mem, thread};
 
 use crate::clock::now_ms;
-use anyhow::{Context as _, Result, bail, ensure};
+use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use basin_reading::Epoch;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -28,20 +29,21 @@ use tokio_modbus::client::{Client, Context, rtu, tcp};
 use tokio_modbus::{Request, Response, Slave};
 use tokio_serial::{ClearBuffer, SerialPort, SerialPortBuilderExt, StopBits};
 
+use super::life::{Life, WAITING};
 use super::rtu_line::RtuLine;
-use super::{NO_ANSWER, Reply, Sensor, TOO_OLD, UNREACHABLE};
+use super::{NO_ANSWER, Reply, Sensor, UNREACHABLE};
 use crate::config::gauge::{GaugeConfig, Link, Parity, Table};
+use crate::config::sensor::DEFAULT_MAX_AGE_S;
 
 /// Reads the gauge on a thread of its own, so that the protocol never waits for it.
 pub(super) struct Reader(mpsc::Sender<(u64, Reply)>, watch::Receiver<Option<String>>);
 
 impl Reader {
-    pub fn spawn(config: GaugeConfig) -> Result<Self> {
+    pub fn spawn(gauge: ModbusGauge) -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (requests, queue) = mpsc::channel(1);
         let (faults, fault) = watch::channel(None);
-        let work =
-            move || runtime.block_on(answer_requests(ModbusGauge::new(config), queue, faults));
+        let work = move || runtime.block_on(answer_requests(gauge, queue, faults));
         thread::Builder::new().name("gauge".into()).spawn(work)?;
         Ok(Self(requests, fault))
     }
@@ -82,14 +84,14 @@ async fn answer_requests(
         };
         if !last.replace((epoch, tick_ms, Instant::now())).is_some_and(follows) {
             // It may have moved long ago, while this station took no samples.
-            gauge.counter = None;
+            gauge.signs = None;
         }
         let due_ms = tick_ms.saturating_add(reply.held_ms);
         let is_in_time = || now_ms().saturating_sub(due_ms) <= max_age_ms;
         let sample = async {
             let asks = !gauge.unanswered;
             if asks && !is_in_time() {
-                gauge.counter = None;
+                gauge.signs = None;
                 bail!("the station woke too long after the tick");
             }
             let level_mm = gauge.sample_mm().await;
@@ -113,12 +115,10 @@ struct Answers {
 
 pub struct ModbusGauge {
     config: GaugeConfig,
-    /// The counter in the last sample, if the gauge answered it.
-    counter: Option<u16>,
-    /// The last counter that was ever answered, and when it was asked for.
-    seen: Option<(u16, Instant)>,
-    /// The gauge has measured since this time.
-    measured_after: Option<Instant>,
+    /// The counter and the value in the last sample, if the gauge answered it.
+    signs: Option<(Option<u16>, Vec<u16>)>,
+    /// Without this, they must change with every sample.
+    life: Option<Life>,
     /// Whether an answer may still be on its way that a new link would take for its own.
     unanswered: bool,
     /// The TCP connection on which the last sample was answered.
@@ -126,9 +126,12 @@ pub struct ModbusGauge {
 }
 
 impl ModbusGauge {
-    pub fn new(config: GaugeConfig) -> Self {
-        let unanswered = config.is_rtu();
-        Self { config, counter: None, seen: None, measured_after: None, unanswered, kept: None }
+    pub fn new(config: GaugeConfig, data_dir: Option<&Path>) -> Self {
+        let life = match config.counter_address {
+            Some(_) => config.max_age_s.map(Life::proved),
+            None => Some(Life::presumed(config.max_age_s.unwrap_or(DEFAULT_MAX_AGE_S), data_dir)),
+        };
+        Self { unanswered: config.is_rtu(), config, signs: None, life, kept: None }
     }
 
     /// Whether the next sample will ask nothing.
@@ -138,33 +141,22 @@ impl ModbusGauge {
 
     /// The stage, within the timeout. Needs a Tokio runtime.
     pub async fn sample_mm(&mut self) -> Result<i32> {
-        let counter_before = self.counter.take();
+        let before = self.signs.take();
         ensure!(!mem::take(&mut self.unanswered), "letting a late answer pass");
         let timeout = Duration::from_millis(self.config.timeout_ms);
         let asked = Instant::now();
         let answers = tokio::time::timeout(timeout, self.ask()).await.ok().context(NO_ANSWER)??;
-        self.counter = answers.counter;
-        let freshness = self.counter.map_or(Ok(()), |it| self.judge(counter_before, it, asked));
+        let signs = self.signs.insert((answers.counter, answers.level.clone()));
+        let freshness = match (&mut self.life, before) {
+            (Some(life), _) => life.judge(signs, asked),
+            (None, None) => Err(anyhow!(WAITING)),
+            (None, Some(before)) if before != *signs => Ok(()),
+            (None, Some(_)) => Err(anyhow!("the gauge has not measured since last time")),
+        };
         if let Some(status) = answers.fault {
             bail!("the gauge reports a fault: its status is {status:#06x}");
         }
         freshness.and_then(|()| self.config.level_mm(&answers.level))
-    }
-
-    /// Whether this counter shows that the gauge is measuring.
-    fn judge(&mut self, before: Option<u16>, counter: u16, asked: Instant) -> Result<()> {
-        if let Some((_, then)) = self.seen.replace((counter, asked)).filter(|it| it.0 != counter) {
-            self.measured_after = Some(then);
-        }
-        let waiting = "waiting to see the gauge's counter move";
-        if let Some(most_s) = self.config.max_age_s {
-            let age = self.measured_after.context(waiting)?.elapsed();
-            ensure!(age <= Duration::from_secs(most_s.into()), TOO_OLD);
-        } else {
-            let has_moved = before.context(waiting)? != counter;
-            ensure!(has_moved, "the gauge has not measured since last time");
-        }
-        Ok(())
     }
 
     async fn ask(&mut self) -> Result<Answers> {
@@ -313,7 +305,7 @@ mod tests {
     #[tokio::test]
     async fn samples_share_a_connection_and_so_are_numbered_apart() {
         let config = gateway(|_, number| Some((number, number)));
-        let mut gauge = ModbusGauge::new(GaugeConfig { counter_address: None, ..config });
+        let mut gauge = ModbusGauge::new(GaugeConfig { counter_address: None, ..config }, None);
         for number in 0..3 {
             assert_eq!(gauge.sample_mm().await.unwrap(), number);
         }
@@ -323,8 +315,10 @@ mod tests {
     async fn a_gateway_that_is_one_answer_behind_gives_no_level() {
         let mut held = None;
         let config = gateway(move |count, number| held.replace((number, count)));
-        let mut gauge =
-            ModbusGauge::new(GaugeConfig { counter_address: None, timeout_ms: 200, ..config });
+        let mut gauge = ModbusGauge::new(
+            GaugeConfig { counter_address: None, timeout_ms: 200, ..config },
+            None,
+        );
         assert!(gauge.sample_mm().await.is_err());
         assert!(gauge.sample_mm().await.is_err());
     }
@@ -360,7 +354,11 @@ mod tests {
             ask(&requests, 11, 10 * MINUTE_MS + 1);
         };
         tokio::join!(
-            answer_requests(ModbusGauge::new(restless_gauge()), queue, watch::Sender::default()),
+            answer_requests(
+                ModbusGauge::new(restless_gauge(), None),
+                queue,
+                watch::Sender::default()
+            ),
             station
         );
         assert_eq!(Vec::from_iter(samples.try_iter().map(|it| it.epoch)), [2, 10]);
@@ -377,7 +375,7 @@ mod tests {
             requests.try_send((now_ms() + 60_000 * epoch, reply)).unwrap();
         }
         drop(requests);
-        answer_requests(ModbusGauge::new(config), queue, watch::Sender::default()).await;
+        answer_requests(ModbusGauge::new(config, None), queue, watch::Sender::default()).await;
         assert_eq!(samples.try_iter().count(), 0);
     }
 }

@@ -3,6 +3,7 @@
 //! A thread measures over and over, and each tick takes the last result if that is fresh. A failure
 //! replaces the level before it.
 
+use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use anyhow::{Result, anyhow, ensure};
 use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
 
+use super::life::Life;
 use super::{MAX_AHEAD_MS, Reply, Sensor, TOO_OLD, command, sdi12};
 use crate::clock::now_ms;
 use crate::config::sensor::{CommandConfig, Sdi12Config};
@@ -31,11 +33,16 @@ impl Measurement {
 
 pub enum SlowGauge {
     /// With its port, once that is open.
-    Sdi12(Sdi12Config, Option<sdi12::Port>),
+    Sdi12(Sdi12Config, Option<sdi12::Port>, Life),
     Command(CommandConfig),
 }
 
 impl SlowGauge {
+    pub fn sdi12(config: Sdi12Config, data_dir: Option<&Path>) -> Self {
+        let life = Life::presumed(config.max_age_s, data_dir);
+        Self::Sdi12(config, None, life)
+    }
+
     /// Measures once. Needs a Tokio runtime.
     pub async fn sample_mm(&mut self) -> Result<i32> {
         let (_, max_age_s) = self.pace();
@@ -44,13 +51,13 @@ impl SlowGauge {
 
     async fn measure(&mut self) -> Result<Measurement> {
         match self {
-            Self::Sdi12(config, port) => sdi12::measure(config, port).await,
+            Self::Sdi12(config, port, life) => sdi12::measure(config, port, life).await,
             Self::Command(config) => command::measure(config).await,
         }
     }
 
     fn pace(&self) -> (Duration, u32) {
-        let (Self::Sdi12(Sdi12Config { every_ms, max_age_s, .. }, _)
+        let (Self::Sdi12(Sdi12Config { every_ms, max_age_s, .. }, ..)
         | Self::Command(CommandConfig { every_ms, max_age_s, .. })) = *self;
         (Duration::from_millis(every_ms.into()), max_age_s)
     }

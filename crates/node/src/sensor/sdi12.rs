@@ -1,20 +1,21 @@
 //! A gauge on an SDI-12 bus, on which the station is the data recorder.
 //!
-//! Each measurement starts with a command to measure. A sensor drops its old values on that
-//! command, so none can be read twice.
+//! A measurement starts with a command to measure. A sensor drops its old values on that command,
+//! so none can be read twice. The `R` commands only fetch its last values, so those must change.
 //!
 //! Answers do not say which command they are for. But they come in order, and a command that is
 //! repeated gets the same answer again. So each repeat leaves a copy of its answer *owed*, and such
 //! a copy is never taken for the answer to the next command. A measurement that fails may leave
 //! answers whose text is not known, so the next one waits for those.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 use tokio_serial::{ClearBuffer, DataBits, Parity, SerialPort, SerialPortBuilderExt, SerialStream};
 
+use super::life::Life;
 use super::polled::Measurement;
 use super::{NO_ANSWER, UNREACHABLE};
 use crate::clock::now_ms;
@@ -61,14 +62,21 @@ impl Port {
     }
 }
 
-pub(super) async fn measure(config: &Sdi12Config, kept: &mut Option<Port>) -> Result<Measurement> {
+pub(super) async fn measure(
+    config: &Sdi12Config,
+    kept: &mut Option<Port>,
+    life: &mut Life,
+) -> Result<Measurement> {
     if let Some(port) = kept.as_mut().filter(|it| it.may_owe_values) {
         Bus::new(port, config).drop_late_answers().await;
     }
-    let time_ms = now_ms().cast_signed();
+    let (time_ms, asked) = (now_ms().cast_signed(), Instant::now());
     let working = kept.take().filter(|it| it.stream.clear(ClearBuffer::Input).is_ok());
     let port = kept.insert(working.map_or_else(|| open(config).map(Port::new), Ok)?);
     let values = Bus::new(port, config).values().await?;
+    if config.is_continuous() {
+        life.judge(&values, asked)?;
+    }
     let too_few = || format!("the gauge gave {} values, which is fewer than `value`", values.len());
     let value = values.get(config.value as usize - 1).with_context(too_few)?;
     Ok(Measurement { level_mm: config.scale().level_mm(*value)?, time_ms })
@@ -100,7 +108,7 @@ impl<'a> Bus<'a> {
         let command = &self.config.measure;
         let has_crc = command[1..].starts_with('C');
         let data = |line: &str| parse_values(line, has_crc);
-        if command.starts_with('R') {
+        if self.config.is_continuous() {
             return self.ask(command, data).await;
         }
         let (wait, count) = self.ask(command, parse_wait).await?;
@@ -393,7 +401,7 @@ mod tests {
         };
         let first_level_mm = async {
             for _ in 0..10 {
-                if let Ok(it) = measure(&config, &mut kept).await {
+                if let Ok(it) = measure(&config, &mut kept, &mut Life::proved(1)).await {
                     return Some(it.level_mm);
                 }
             }

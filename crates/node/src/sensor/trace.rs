@@ -77,26 +77,9 @@ impl Trace {
         self.row_at(i64::MAX).offset_ms
     }
 
-    /// The second longest time between recent rows, which neither an outage nor an extra row moves.
-    pub(super) fn interval_ms(&self) -> i64 {
-        let recent = self.rows.windows(2).rev().take(16);
-        let mut gaps_ms =
-            Vec::from_iter(recent.map(|it| it[1].offset_ms.saturating_sub(it[0].offset_ms)));
-        gaps_ms.sort_unstable();
-        gaps_ms.into_iter().nth_back(1).unwrap_or(0)
-    }
-
-    /// Drops the last level if it may have lost digits: one more would bring it nearer to the level
-    /// before it.
-    pub(super) fn doubt_the_last_level(&mut self) {
-        let mut levels = self.rows.iter().rev().filter_map(|it| it.level_mm().ok().map(i64::from));
-        let is_cut =
-            |(last, before): (i64, i64)| (10 * last).abs_diff(before) < last.abs_diff(before);
-        if levels.next().zip(levels.next()).is_some_and(is_cut)
-            && let Some(row) = self.rows.last_mut()
-        {
-            row.value = None;
-        }
+    /// Whether this is `earlier` with rows added.
+    pub(super) fn extends(&self, earlier: &Self) -> bool {
+        self.rows.strip_prefix(earlier.rows.as_slice()).is_some_and(|added| !added.is_empty())
     }
 }
 
