@@ -16,7 +16,11 @@ KEY_LOST = "half of the stations and two witnesses lost their disks together"
 
 
 def witness_quorum(count):
-    return (count + (count - 1) // 3) // 2 + 1
+    return count - (count - 1) // 3 if count >= 4 else count // 2 + 1
+
+
+def most_lying_witnesses(count):
+    return (count + 1) // 3 if count >= 4 else 0
 
 
 class Conditions:
@@ -115,7 +119,7 @@ class Conditions:
     def has_too_many_faulty(self, reach, epoch):
         """Lost disks excuse nothing, and a clock excuses nothing once it is right."""
         standing = self.standing(reach, epoch)
-        return len(standing.lying_witnesses) > (len(standing.witnesses) - 1) // 3
+        return len(standing.lying_witnesses) > most_lying_witnesses(len(standing.witnesses))
 
     @functools.cache
     def first_doubt(self, reach):
@@ -125,7 +129,7 @@ class Conditions:
 
     def excuse_unique(self, reach, epoch):
         it = self.standing(reach, epoch)
-        is_promised = len(it.lying_witnesses) <= 1 or it.is_within and it.witnesses_up
+        is_promised = len(it.lying_witnesses) <= max(1, most_lying_witnesses(len(it.witnesses))) or it.is_within and it.witnesses_up
         return None if is_promised else "two witnesses lying"
 
     def excuse_range(self, reach, epoch):

@@ -100,10 +100,20 @@ class WitnessQuorum:
 
     @property
     def max_faulty(self) -> int:
-        """So many may lie, or have lost what they said (1)."""
+        """So many may lie or be out while the reach goes on (1)."""
         return (self.witnesses - 1) // 3
+
+    @property
+    def max_lying(self) -> int:
+        """So many may lie, or have lost what they said, with no wrong answer (1, and 2 of five)."""
+        return (self.witnesses + 1) // 3 if self.max_faulty else 0
+
+    @property
+    def parts(self) -> int:
+        """So many give a station its share back (3)."""
+        return {5: 3, 6: 3}.get(self.witnesses, self.settling)
 
     @property
     def settling(self) -> int:
         """Any two sets of so many share a witness that is not faulty (3)."""
-        return (self.witnesses + self.max_faulty) // 2 + 1
+        return self.witnesses - self.max_faulty if self.max_faulty else self.witnesses // 2 + 1

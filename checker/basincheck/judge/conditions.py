@@ -108,7 +108,7 @@ class Situation:
 
     def _bears(self, faulty: int) -> bool:
         """Whether any two quorums of witnesses share one that is not faulty, on any network."""
-        return faulty <= WitnessQuorum(self.witnesses - self.is_changing).max_faulty
+        return faulty <= WitnessQuorum(self.witnesses - self.is_changing).max_lying
 
     def _are_enough(self, reports_mm: list[int]) -> bool:
         """Whether enough honest reports back even the most extreme level that could be chosen."""
@@ -354,7 +354,7 @@ class Conditions:
     def _lost_its_parts(self, loss: Outage) -> bool:
         """Whether so many witnesses lied, or lost their disks too, that a new share is needed."""
         witnesses = self._witnesses(loss.began_ms, loss.began_ms)
-        needed = WitnessQuorum(len(witnesses)).settling
+        needed = WitnessQuorum(len(witnesses)).parts
 
         def keeps_part(witness: Process) -> bool:
             losses, grace_ms = self.outages.disk_losses(witness.name), self.limits.recovery_ms
