@@ -33,14 +33,14 @@ impl Measurement {
 
 pub enum SlowGauge {
     /// With its port, once that is open.
-    Sdi12(Sdi12Config, Option<sdi12::Port>, Life),
+    Sdi12(Sdi12Config, Option<sdi12::Port>, Box<Life>),
     Command(CommandConfig),
 }
 
 impl SlowGauge {
     pub fn sdi12(config: Sdi12Config, data_dir: Option<&Path>) -> Self {
         let life = Life::presumed(config.max_age_s, data_dir);
-        Self::Sdi12(config, None, life)
+        Self::Sdi12(config, None, life.into())
     }
 
     /// Measures once. Needs a Tokio runtime.
