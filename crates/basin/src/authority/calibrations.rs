@@ -3,36 +3,80 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use basin_protocol::orders::{List, Step};
-use basin_protocol::roster::{Calibration, Change, KnownRoster, Rosters, Table};
+use basin_protocol::orders::{Conditions, List, Step};
+use basin_protocol::roster::{Calibration, Change, Gauge, KnownRoster, Rosters, Table};
 use basin_reading::{Datum, Epoch, NodeKey, Roster};
 
 /// A step, and the line of the list that asked for it.
 type Wish = (Option<usize>, Step);
 
-/// Makes one step of all calibrations, so that they hold from one epoch. Only a newcomer's stays apart,
-/// since it must wait for that swap.
-pub fn joined(wishes: Vec<Wish>, roster: &KnownRoster) -> Vec<Wish> {
-    let (mut others, mut calibrations) = (Vec::new(), BTreeMap::new());
-    for (line, step) in wishes {
-        if let Change::Recalibrate(calibration) = step.change {
-            let newcomer =
-                calibration.stations().find(|it| roster.station_seat(it).is_none()).copied();
-            calibrations
-                .entry(newcomer)
-                .or_insert((line, Calibration::default()))
-                .1
-                .extend(*calibration);
-        } else {
-            others.push((line, step));
+/// Makes one step of all calibrations, so that they hold from one epoch, and puts each newcomer's table
+/// and position into its swap. A later wish prevails, and a step ends with the first of its wishes to expire.
+///
+/// The calibration comes before the swaps, so a leaver needs a table on a new datum as the others do,
+/// unless it is `absent`. A reach's first datum can follow the swaps instead, since no table is needed before it.
+pub fn joined(
+    wishes: Vec<Wish>,
+    roster: &KnownRoster,
+    absent: &BTreeSet<NodeKey>,
+) -> Result<Vec<Wish>> {
+    let (parts, mut others): (Vec<_>, Vec<_>) =
+        wishes.into_iter().partition(|(_, it)| matches!(it.change, Change::Recalibrate(_)));
+    let (mut whole, mut expiries) = (Calibration::default(), BTreeMap::new());
+    for (_, Step { change, conditions }) in &parts {
+        let Change::Recalibrate(part) = change else { continue };
+        let newcomer = part.stations().find(|it| roster.station_seat(it).is_none()).copied();
+        let expiry = expiries.entry(newcomer).or_insert(conditions.expires_ms);
+        *expiry = conditions.expires_ms.min(*expiry);
+        whole.extend(Calibration::clone(part));
+    }
+    let datum = whole.datum.clone().or(roster.annex.datum.clone());
+    let is_silenced = |leaver: &NodeKey| {
+        !Datum::are_same(datum.as_ref(), roster.annex.datum.as_ref())
+            && !absent.contains(leaver)
+            && !others.iter().any(|(_, it)| it.change == Change::Vacate(*leaver))
+            && whole.tables.get(leaver).is_none_or(Option::is_none)
+    };
+    let leavers = others.iter().filter_map(|(_, it)| Some(it.change.swap()?.0));
+    let mut seated = leavers.filter_map(|key| roster.stations.iter().find(|it| it.key == *key));
+    if let Some(leaver) = seated.find(|it| is_silenced(&it.key)) {
+        ensure!(
+            roster.annex.datum.is_none(),
+            "the new datum of {} would silence {} until it is swapped. Give it a table on that datum \
+             too, or order the swap first, in a list of its own",
+            roster.reach,
+            leaver.name
+        );
+    } else {
+        for (_, Step { change, conditions }) in &mut others {
+            let Change::SwapStation { outgoing, incoming } = change.clone() else { continue };
+            let table = whole.tables.remove(&incoming.key).flatten();
+            let position = whole.positions.remove(&incoming.key);
+            if let Some(expiry) = expiries.remove(&Some(incoming.key)) {
+                conditions.expires_ms = conditions.expires_ms.min(expiry);
+            }
+            if table.is_some() || position.is_some() {
+                let gauge = Box::new(Gauge { datum: datum.clone(), table, position });
+                *change = Change::SwapCalibrated { outgoing, incoming, gauge };
+            }
         }
     }
-    others.extend(calibrations.into_values().map(|(line, it)| (line, Change::from(it).into())));
-    others
+    if whole != Calibration::default() {
+        let expires_ms = expiries.into_values().min().flatten();
+        let conditions = Conditions { expires_ms, ..Conditions::default() };
+        others.insert(0, (parts[0].0, Step { change: whole.into(), conditions }));
+    }
+    Ok(others)
 }
 
-/// The unfinished steps of an earlier list. If the new rows change the datum, that ends their tables too.
-pub fn carried_over(mut steps: Vec<Step>, new: &[Change], roster: &Roster) -> Vec<Step> {
+/// The unfinished steps of an earlier list, with each newcomer's table apart from its swap, as rows give
+/// them. If the new rows change the datum, that ends those tables too.
+pub fn carried_over(steps: Vec<Step>, new: &[Change], roster: &Roster) -> Vec<Step> {
+    let apart = |Step { change, conditions }| {
+        let parts = parts(&change).into_iter();
+        parts.map(move |change| Step { change, conditions: Conditions::clone(&conditions) })
+    };
+    let mut steps = Vec::from_iter(steps.into_iter().flat_map(apart));
     let datum_of = |change: &Change| change.calibration()?.datum.clone();
     let theirs = steps.iter().rev().find_map(|it| datum_of(&it.change));
     let theirs = theirs.as_ref().or(roster.annex.datum.as_ref());
@@ -48,14 +92,29 @@ pub fn carried_over(mut steps: Vec<Step>, new: &[Change], roster: &Roster) -> Ve
     steps
 }
 
-/// Whether `whole` is this change, or a calibration into which it was joined.
+/// What [`joined`] made this change of.
+fn parts(change: &Change) -> Vec<Change> {
+    match change.clone() {
+        Change::SwapCalibrated { outgoing, incoming, gauge } => {
+            let calibration = gauge.of(incoming.key).into();
+            vec![Change::SwapStation { outgoing, incoming }, calibration]
+        }
+        other => vec![other],
+    }
+}
+
+/// Whether `whole` is this change, or a calibration or a swap into which it was joined.
 pub fn is_part_of(part: &Change, whole: &Change) -> bool {
-    let (Change::Recalibrate(part), Change::Recalibrate(whole)) = (part, whole) else {
-        return part == whole;
+    let holds = |whole: &Change, part: &Change| {
+        let (Change::Recalibrate(part), Change::Recalibrate(whole)) = (part, whole) else {
+            return part == whole;
+        };
+        let mut both = whole.clone();
+        both.extend(Calibration::clone(part));
+        both == *whole
     };
-    let mut both = whole.clone();
-    both.extend(Calibration::clone(part));
-    both == *whole
+    let wholes = parts(whole);
+    parts(part).iter().all(|part| wholes.iter().any(|it| holds(it, part)))
 }
 
 /// Refuses a list that stops a reach for want of tables, and warns of one that silences a station.
@@ -74,6 +133,19 @@ pub fn check(before: &Roster, after: &Roster) -> Result<Option<String>> {
     let warning = format!("{reach} has a datum, so {names} will report nothing until calibrated");
     ensure!(reporting.len() >= needed, "{warning}, and fewer than {needed} stations would be left");
     Ok(Some(warning))
+}
+
+/// Without a datum, a newcomer that has no table reports its own stage among calibrated levels.
+pub fn warn_of_raw_newcomers(before: &Roster, list: &List, after: &Roster) -> Vec<String> {
+    let swaps = list.steps.iter().filter_map(|it| it.change.swap());
+    let raw = swaps.filter(|(outgoing, incoming)| {
+        before.annex.tables.contains_key(outgoing)
+            && !after.annex.tables.contains_key(&incoming.key)
+    });
+    raw.map(|(_, it)| {
+        format!("{} gets no table, though the station that it replaces has one", it.name)
+    })
+    .collect()
 }
 
 /// Dams and flood stages tell scales apart by the datum's name, so a jump under one name goes unnoticed.

@@ -26,6 +26,7 @@ pub fn check(lists: &[(Register, List)], others: &[Register]) -> Result<Vec<Stri
         warnings.extend(warn_of_tolerance(Some(&register.newest()), &outcome));
         warnings.extend(calibrations::check(&register.newest(), &outcome)?);
         warnings.extend(calibrations::warn_of_a_jump(register.rosters(), list, &outcome));
+        warnings.extend(calibrations::warn_of_raw_newcomers(&register.newest(), list, &outcome));
         check_holders(list, &outcome)?;
         // A new key ends the list at once, and with it the word to erase without anybody.
         ensure!(

@@ -47,7 +47,9 @@ impl Stage {
     /// that wait advises a `retire`, which risks the key.
     fn quiet(&self) -> Duration {
         match self {
-            Self::Listed(Some(StepState::Waiting(Wait::OldShares(_)))) => ERASURE_PATIENCE,
+            Self::Listed(Some(StepState::Waiting(Wait::OldShares(_) | Wait::Leaver(_)))) => {
+                ERASURE_PATIENCE
+            }
             Self::Listed(_) => QUIET,
             _ => Duration::ZERO,
         }
@@ -96,9 +98,9 @@ impl<'a> Delivery<'a> {
                 awaits_somebody |= stage.awaits_somebody();
                 match stage {
                     Stage::InForce(generation) => made.push(generation),
-                    Stage::Listed(Some(StepState::Waiting(Wait::OldShares(_))))
-                        if lasted > self.erasure_patience =>
-                    {
+                    Stage::Listed(Some(StepState::Waiting(
+                        Wait::OldShares(_) | Wait::Leaver(_),
+                    ))) if lasted > self.erasure_patience => {
                         bail!("{reach}: {line}");
                     }
                     Stage::Unlisted

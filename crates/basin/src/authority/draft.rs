@@ -28,6 +28,8 @@ pub struct Draft {
     pub fresh: Vec<usize>,
     /// Whether an erasure was asked for now.
     pub retires: bool,
+    /// When all that was asked for now has expired. Each repeated step keeps its own expiry.
+    pub expires_ms: u64,
     pub succession: Succession,
     /// Whether a row cancels all earlier orders, even those that were never sent.
     cancels: bool,
@@ -62,7 +64,7 @@ impl Draft {
     }
 }
 
-/// `requests` may be for other reaches too. The list is good for `valid_ms` from the standing's time.
+/// `requests` may be for other reaches too. They are good for `valid_ms` from the standing's time.
 pub fn draft(
     register: &Register,
     standing: &Standing,
@@ -73,27 +75,33 @@ pub fn draft(
     let cancels = requests.iter().any(|it| matches!(it.action, Action::Cancel));
     let last = standing.unfinished.as_ref().filter(|_| !cancels);
     let unfinished = last.map_or(&[][..], |it| &it.steps);
+    let (wishes, without) = (Vec::new(), BTreeSet::new());
     let mut drafter =
-        Drafter { register, standing, unfinished, wishes: Vec::new(), without: BTreeSet::new() };
+        Drafter { register, standing, requests: &requests, unfinished, wishes, without };
     for request in &requests {
         drafter.take(request).map_err(|error| at_line(request.line, error))?;
     }
     let asked = Vec::from_iter(drafter.wishes.iter().map(|(_, it)| it.change.clone()));
-    let (retires, mut expires_ms) =
+    let (retires, expires_ms) =
         (!drafter.without.is_empty(), standing.time_ms.saturating_add(valid_ms));
+    drafter.wishes.iter_mut().for_each(|(_, it)| it.conditions.expires_ms = Some(expires_ms));
+    let mut list_expires_ms = expires_ms;
 
     // O2: a list cancels the one before, so it repeats what is still wanted of that.
     let kept = Vec::from_iter((0..unfinished.len()).filter(|it| !drafter.overrides(*it)));
-    if let Some(last) = last.filter(|_| !kept.is_empty() || standing.unfinished_erasure().is_some())
-    {
-        let kept = kept.iter().map(|it| unfinished[*it].clone()).collect();
+    if let Some(last) = last {
+        let mut kept = Vec::from_iter(kept.iter().map(|it| unfinished[*it].clone()));
+        kept.iter_mut().for_each(|it| it.conditions.expires_ms = Some(last.expiry_ms(it)));
         let kept = calibrations::carried_over(kept, &asked, &register.newest());
         drafter.wishes.splice(..0, kept.into_iter().map(|step| (None, step)));
-        drafter.without.extend(standing.unfinished_erasure().into_iter().flatten());
-        expires_ms = expires_ms.max(last.expires_ms);
+        if let Some(without) = standing.unfinished_erasure() {
+            drafter.without.extend(without);
+            // The list's own expiry is that of its `retire`. A new one replaces the last.
+            list_expires_ms = if retires { expires_ms } else { last.expires_ms };
+        }
     }
     let number = standing.last_number.saturating_add(1 + u64::from(cancels) * NUMBERS_SKIPPED);
-    let list = drafter.finish(number, expires_ms)?;
+    let list = drafter.finish(number, list_expires_ms)?;
     let is_asked = |change| asked.iter().any(|it| calibrations::is_part_of(it, change));
     let fresh = (0..list.steps.len()).filter(|it| is_asked(&list.steps[*it].change)).collect();
     Ok(Draft {
@@ -101,6 +109,7 @@ pub fn draft(
         list,
         fresh,
         retires,
+        expires_ms,
         cancels,
     })
 }
@@ -108,6 +117,7 @@ pub fn draft(
 struct Drafter<'a> {
     register: &'a Register,
     standing: &'a Standing,
+    requests: &'a [&'a Request],
     /// The steps of earlier orders that are still to be enacted, unless a row cancels them.
     unfinished: &'a [Step],
     /// Steps that are not in order yet, each with the line that asked for it.
@@ -171,6 +181,11 @@ impl Drafter<'_> {
                 vec![Change::Readdress { member: register.key_of(name)?, peer, http }]
             }
             Action::Set(change) => vec![change.clone()],
+            Action::Calibrate { station, .. } | Action::Locate { station, .. }
+                if self.is_swapped_out(station) =>
+            {
+                Vec::new()
+            }
             Action::Calibrate { station, table } => {
                 self.seated(station, false)?;
                 let tables = [(self.key_to_come(station)?, table.clone())].into();
@@ -193,7 +208,11 @@ impl Drafter<'_> {
         let (has_joined, is_seated) =
             (self.has_joined(newcomer)?, register.member(outgoing).is_some());
         if !register.is_witness(&leaver) {
-            let is_this_swap = |change: &Change| matches!(change, Change::SwapStation { outgoing, incoming: it } if *outgoing == leaver && it.name == incoming);
+            let is_this_swap = |change: &Change| {
+                change
+                    .swap()
+                    .is_some_and(|(outgoing, it)| *outgoing == leaver && it.name == incoming)
+            };
             if has_joined && register.changes().any(|(_, it)| is_this_swap(it)) {
                 return Ok(Vec::new());
             }
@@ -223,6 +242,12 @@ impl Drafter<'_> {
              `order remove-witness` takes it out"
         );
         Ok(Vec::from_iter(is_seated.then_some(removal)))
+    }
+
+    /// Whether an earlier run of these rows has replaced this station.
+    fn is_swapped_out(&self, name: &str) -> bool {
+        let swaps_it = |it: &&Request| matches!(&it.action, Action::Swap { outgoing, .. } if outgoing.eq_ignore_ascii_case(name));
+        self.register.member(name).is_none() && self.requests.iter().any(swaps_it)
     }
 
     /// Whether the roster lists this very newcomer.
@@ -307,29 +332,33 @@ impl Drafter<'_> {
     }
 
     fn finish(mut self, number: u64, expires_ms: u64) -> Result<List> {
-        self.wishes = calibrations::joined(self.wishes, &self.register.newest());
+        self.wishes =
+            calibrations::joined(self.wishes, &self.register.newest(), &self.standing.absent)?;
+        let is_seated = |key: &NodeKey| self.register.newest().station_seat(key).is_some();
         // O6: a dead leaver holds up the erasure for which a living one must wait, so it goes first.
-        self.wishes.sort_by_key(|(_, step)| match &step.change {
-            Change::Vacate(_) => 0,
-            Change::SwapStation { outgoing, .. } if self.standing.absent.contains(outgoing) => 1,
-            Change::SwapStation { .. } if step.conditions.is_guarded => 1,
-            Change::SwapStation { .. } => 2,
-            Change::Authority(_) => 4,
-            _ => 3,
+        self.wishes.sort_by_key(|(_, step)| match (&step.change, step.change.swap()) {
+            (Change::Vacate(_), _) => 0,
+            (Change::Recalibrate(it), _) if it.stations().all(is_seated) => 1,
+            (_, Some((outgoing, _))) if self.standing.absent.contains(outgoing) => 2,
+            (_, Some(_)) if step.conditions.is_guarded => 2,
+            (_, Some(_)) => 3,
+            (Change::Authority(_), _) => 5,
+            _ => 4,
         });
         self.drop_what_is_done();
         let changes = self.wishes.iter().map(|(_, it)| it.change.clone());
         let mut steps = Step::sequence(&self.register.newest(), changes);
         for (step, (_, wish)) in steps.iter_mut().zip(&self.wishes) {
             let Conditions { after, remain, .. } = step.conditions.clone();
-            step.conditions = Conditions { after, remain, ..wish.conditions.clone() };
+            let expires_ms = wish.conditions.expires_ms.filter(|it| *it != expires_ms);
+            step.conditions = Conditions { after, remain, expires_ms, ..wish.conditions.clone() };
         }
         // Were a living leaver ready sooner, a dead one could never sign for the erasure after it.
         let mut dead = BTreeSet::new();
         for (step, index) in
             steps.iter_mut().zip(0..=u8::MAX).filter(|(it, _)| !it.conditions.is_guarded)
         {
-            if let Change::SwapStation { outgoing, .. } = &step.change {
+            if let Some((outgoing, _)) = step.change.swap() {
                 step.conditions.after.extend(&dead);
                 dead.extend(self.standing.absent.contains(outgoing).then_some(index));
             }
@@ -360,8 +389,7 @@ fn conditions(change: &Change, request: &Request, named: &BTreeSet<NodeKey>) -> 
         Change::AddWitness(_) => usual,
         _ => {
             ensure!(named.is_empty(), "`without` means nothing here: give it a `retire` row");
-            let is_swap = matches!(change, Change::SwapStation { .. });
-            Conditions { is_guarded: is_swap && request.is_guarded, ..usual }
+            Conditions { is_guarded: change.swap().is_some() && request.is_guarded, ..usual }
         }
     })
 }
@@ -405,18 +433,16 @@ fn has_replaced(register: &Register, newcomer: &NodeKey, leaver: &NodeKey) -> bo
 /// The member that a change takes out of the roster.
 pub fn leaver(change: &Change) -> Option<NodeKey> {
     match change {
-        Change::SwapStation { outgoing: key, .. }
-        | Change::Vacate(key)
-        | Change::RemoveWitness(key) => Some(*key),
-        _ => None,
+        Change::Vacate(key) | Change::RemoveWitness(key) => Some(*key),
+        _ => change.swap().map(|(outgoing, _)| *outgoing),
     }
 }
 
 /// Whether `new` makes `old` needless or impossible. A swap still fills a seat that is vacated first.
 pub fn displaces(new: &Change, old: &Change) -> bool {
     if let Change::Recalibrate(calibration) = old {
-        // A new calibration is joined to it instead.
-        return calibration.stations().any(|it| Some(*it) == leaver(new));
+        // A new calibration is joined to it instead, and a swap follows it.
+        return calibration.stations().any(|it| *new == Change::Vacate(*it));
     }
     let subject = |change: &Change| match change {
         Change::Readdress { member: key, .. } | Change::Calibrate { station: key, .. } => {
@@ -426,7 +452,7 @@ pub fn displaces(new: &Change, old: &Change) -> bool {
         _ => leaver(change),
     };
     let newcomer = |change: &Change| change.newcomer().map(|(it, _)| it.name.clone());
-    let is_alike = discriminant(new) == discriminant(old);
+    let is_alike = discriminant(new) == discriminant(old) || new.swap().and(old.swap()).is_some();
     let is_of_a_leaver = leaver(new).is_some() && leaver(old).is_none();
     (subject(new) == subject(old) && (is_alike || is_of_a_leaver))
         || (newcomer(new).is_some() && newcomer(new) == newcomer(old))

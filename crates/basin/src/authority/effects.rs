@@ -18,9 +18,9 @@ const SHARING_PATIENCE: Duration = Duration::from_secs(10);
 pub async fn see_through(courier: &mut Courier, generations: &[u64]) -> Result<()> {
     for &generation in generations {
         match courier.roster(generation)?.amendment.as_ref().map(|it| &it.change) {
-            Some(Change::SwapStation { incoming, .. }) => {
-                await_share(courier, generation, incoming).await?
-            }
+            Some(
+                Change::SwapStation { incoming, .. } | Change::SwapCalibrated { incoming, .. },
+            ) => await_share(courier, generation, incoming).await?,
             Some(Change::RemoveWitness(leaver)) => {
                 let leaver = courier.register.name_of(leaver);
                 await_release(courier, generation, &leaver).await?;
@@ -118,8 +118,7 @@ async fn tell_of_few_parts(courier: &mut Courier, generation: u64) -> Result<()>
 /// If a station has left with one of these rosters, says whether its share is erased.
 pub async fn tell_of_old_shares(courier: &mut Courier, generations: &[u64]) -> Result<()> {
     let of_stations = |(generation, change): &(u64, &Change)| {
-        generations.contains(generation)
-            && matches!(change, Change::SwapStation { .. } | Change::Vacate(_))
+        generations.contains(generation) && change.changes_a_station()
     };
     let Some((generation, _)) = courier.register.changes().find(of_stations) else { return Ok(()) };
     let (reach, began) = (courier.reach, Instant::now());

@@ -2,7 +2,7 @@
 //!
 //! The witnesses enforce that wait. Knowing of it beforehand saves a second visit to the key.
 
-use basin_protocol::orders::List;
+use basin_protocol::orders::{List, bears_a_leavers_disk};
 use basin_protocol::roster::Change;
 use basin_reading::NodeKey;
 
@@ -45,11 +45,34 @@ fn after_an_erasure(
 /// Whether one absent station could hold up a swap that is asked for.
 pub fn needs_an_erasure(register: &Register, standing: &Standing, draft: &Draft) -> bool {
     !after_an_erasure(register, standing, draft).is_empty()
+        || !must_be_running(register, standing, draft).is_empty()
+}
+
+/// The leavers of the swaps that are asked for, if the reach is of odd size and so bears no leaver's disk.
+fn must_be_running(register: &Register, standing: &Standing, draft: &Draft) -> Vec<NodeKey> {
+    let is_at_risk = |(index, _): &(usize, NodeKey)| {
+        !bears_a_leavers_disk(&register.newest())
+            && draft.fresh.contains(index)
+            && draft.list.steps[*index].change.swap().is_some()
+    };
+    let leavers = exposed_leavers(register, standing, &draft.list).into_iter();
+    leavers.filter(is_at_risk).map(|(_, key)| key).collect()
 }
 
 /// Why a swap that is asked for cannot go ahead as things stand, if one cannot.
 pub fn obstacle(register: &Register, standing: &Standing, draft: &Draft) -> Option<String> {
     let (reach, list) = (register.reach(), &draft.list);
+    let leavers = must_be_running(register, standing, draft);
+    if let Some(dead) = leavers.iter().find(|it| standing.absent.contains(it)) {
+        return Some(format!(
+            "{} is not running, or holds no current share, so it may never erase its disk. {reach} has \
+             an odd number of stations, so that disk alone would give the key to {} liars, even after a \
+             `retire`. Bring it back. If its disk is guarded, say so with --despite-old-shares or in the \
+             list's column `guarded`. If the disk is lost, `vacate` its seat first, and count it as a liar",
+            register.name_of(dead),
+            register.newest().quorum().max_faulty()
+        ));
+    }
     after_an_erasure(register, standing, draft).iter().find_map(|(index, key)| {
         let gone = Vec::from_iter(list.steps[..*index].iter().filter_map(|it| leaver(&it.change)));
         let is_awaited = |it: &&NodeKey| !gone.contains(it) && !list.without.contains(it);

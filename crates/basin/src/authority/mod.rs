@@ -17,7 +17,6 @@ pub mod calibrations;
 pub mod checks;
 pub mod courier;
 mod delivery;
-pub mod deputy;
 mod draft;
 mod effects;
 mod erasure;

@@ -10,13 +10,17 @@ use basin_reading::ReachId;
 use super::register::Register;
 use super::request::{Action, Request, at_line};
 
-/// For one reach. Some rows make no step, or are done already.
-const MAX_ROWS: usize = 2 * List::MAX_STEPS;
+/// For one reach. Each swap may have rows for a table and a position, and so may each station that stays.
+const MAX_ROWS: usize = 6 * List::MAX_STEPS;
 
 /// The same requests, each once for every reach that it concerns.
 pub fn route(requests: &[Request], registers: &[Register]) -> Result<Vec<Request>> {
     let (mut routed, mut counts) = (Vec::new(), BTreeMap::new());
-    for request in requests {
+    // A newcomer's table may stand above its swap.
+    let is_of_a_gauge =
+        |it: &&Request| matches!(it.action, Action::Calibrate { .. } | Action::Locate { .. });
+    let (of_gauges, others): (Vec<_>, Vec<_>) = requests.iter().partition(is_of_a_gauge);
+    for request in others.into_iter().chain(of_gauges) {
         let reaches =
             reaches_of(request, registers, &routed).map_err(|it| at_line(request.line, it))?;
         for reach in reaches {

@@ -242,7 +242,7 @@ fn position(text: &str) -> Result<Position> {
     Ok([latitude, longitude].map(scaled).try_into()?)
 }
 
-fn read_calibration(path: &Path) -> Result<roster::Table> {
+pub fn read_calibration(path: &Path) -> Result<roster::Table> {
     const HEADER: [&str; 2] = ["raw_mm", "level_mm"];
     let is_header = |columns: &[String]| HEADER.iter().all(|it| columns.contains(&(*it).into()));
     let table = read_table(path, is_header, &HEADER.join(","))?;

@@ -22,7 +22,7 @@ use super::sheet::read_entry;
 use super::signer::Signer;
 use super::standing::Standing;
 use super::succession::Succession;
-use super::swap::Guarded;
+use super::swap::{Guarded, NewTable};
 use super::words;
 use crate::system::{note, now_ms};
 
@@ -45,6 +45,8 @@ pub enum Command {
         /// What `basin keygen` printed for the one that takes its place
         #[arg(long = "in", value_name = "FILE")]
         incoming: PathBuf,
+        #[command(flatten)]
+        table: NewTable,
         #[command(flatten)]
         guarded: Guarded,
     },
@@ -139,9 +141,12 @@ impl Command {
                 note(found::describe(&register, &waiver.statement));
                 Ok(())
             }
-            Self::Swap { signing, outgoing, incoming, guarded } => {
-                let swap = Action::Swap { outgoing, incoming: newcomer(incoming)? };
-                signing.sign(&[Request { is_guarded: guarded.despite_old_shares, ..swap.into() }])
+            Self::Swap { signing, outgoing, incoming, table, guarded } => {
+                let incoming = newcomer(incoming)?;
+                let mut requests = Vec::from_iter(table.request(&incoming)?);
+                let swap = Action::Swap { outgoing, incoming };
+                requests.push(Request { is_guarded: guarded.despite_old_shares, ..swap.into() });
+                signing.sign(&requests)
             }
             Self::Vacate { signing, outgoing } => signing.sign(&[Action::Vacate(outgoing).into()]),
             Self::AddWitness { signing, incoming } => {

@@ -24,8 +24,10 @@ pub struct Args {
     /// The one that takes its place, which is provisioned, and started if this machine is a host
     #[arg(long = "in", value_name = "NAME", required_unless_present = "list")]
     incoming: Option<String>,
+    #[command(flatten)]
+    table: NewTable,
     /// A CSV file with the header `out,in`, and any number of swaps for any reaches
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["outgoing", "incoming"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["outgoing", "incoming", "table"])]
     list: Option<PathBuf>,
     #[command(flatten)]
     guarded: Guarded,
@@ -44,6 +46,22 @@ pub struct Guarded {
     pub despite_old_shares: bool,
 }
 
+#[derive(clap::Args)]
+pub struct NewTable {
+    /// The new station's calibration table, with the header `raw_mm,level_mm`. A reach that has a datum
+    /// needs one
+    #[arg(long, value_name = "FILE")]
+    table: Option<PathBuf>,
+}
+
+impl NewTable {
+    pub(super) fn request(&self, newcomer: &Newcomer) -> Result<Option<Request>> {
+        let Some(path) = &self.table else { return Ok(None) };
+        let (station, table) = (newcomer.name().into(), Some(sheet::read_calibration(path)?));
+        Ok(Some(Action::Calibrate { station, table }.into()))
+    }
+}
+
 pub async fn run(args: Args) -> Result<()> {
     let (began, office) = (Instant::now(), Office::open(&args.office)?);
     let mut requests = match &args.list {
@@ -53,7 +71,9 @@ pub async fn run(args: Args) -> Result<()> {
     let mut done = format!("Carried out {} rows", requests.len());
     if let (Some(outgoing), Some(incoming)) = (args.outgoing.clone(), args.incoming.clone()) {
         done = format!("Swapped {outgoing} for {incoming}");
-        requests.push(Action::Swap { outgoing, incoming: Newcomer::Named(incoming) }.into());
+        let incoming = Newcomer::Named(incoming);
+        requests.extend(args.table.request(&incoming)?);
+        requests.push(Action::Swap { outgoing, incoming }.into());
     }
     requests.iter_mut().try_for_each(|it| args.add_options(it, &office.plan))?;
 

@@ -31,7 +31,8 @@ pub fn names<'a>(
 pub fn change(register: &Register, list: &List, change: &Change) -> String {
     let name = |key| names(register, list, [key]);
     match change {
-        Change::SwapStation { outgoing, incoming } => {
+        Change::SwapStation { outgoing, incoming }
+        | Change::SwapCalibrated { outgoing, incoming, .. } => {
             format!("swap {} for {}", name(outgoing), incoming.name)
         }
         Change::Vacate(station) => format!("vacate the seat of {}", name(station)),
@@ -104,6 +105,11 @@ fn particulars(
             lines
                 .extend(calibrations::particulars(calibration, |key| names(register, list, [key])));
         }
+        Change::SwapCalibrated { incoming, gauge, .. } => {
+            lines.extend(calibrations::particulars(&gauge.of(incoming.key), |_| {
+                incoming.name.clone()
+            }));
+        }
         Change::Vacate(_) => {
             lines.push("its share counts as a liar's until the old shares are erased".into())
         }
@@ -112,6 +118,9 @@ fn particulars(
         }
         _ => {}
     }
+    lines.extend(
+        conditions.expires_ms.map(|it| format!("this step is good until {}", show::time(it))),
+    );
     if conditions.is_guarded {
         lines.push(
             "YOU VOUCH that the leaver's disk is locked away until the old shares are erased, and then destroyed".into(),

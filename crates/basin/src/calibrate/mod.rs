@@ -66,7 +66,7 @@ pub async fn run(command: Command) -> Result<()> {
 fn show_changes(register: &Register) -> Result<()> {
     let (name, mut lines) = (|key: &_| register.name_of(key), Vec::new());
     for roster in register.rosters().since(1) {
-        let change = roster.amendment.as_ref().and_then(|it| it.change.calibration());
+        let change = roster.amendment.as_ref().and_then(|it| it.change.gauges());
         let Some(change) = change else { continue };
         let (generation, epoch) = (roster.generation, roster.from_epoch);
         let time = show::time(roster.schedule.tick_ms(epoch));

@@ -31,10 +31,12 @@ fn a_killed_command_leaves_only_the_earlier_orders() {
     let sender = Stopped::spawn(rig.basin("order send orders --dir b"));
     await_a_list_of(&rig, 1);
     drop(sender);
-    let swap = Stopped::spawn(rig.basin("swap b --out r01-s02 --in r01-s06 --despite-old-shares"));
+    let swap = "swap b --out r01-s02 --in r01-s06 --despite-old-shares --timeout-s 5";
+    let swap = Stopped::spawn(rig.basin(swap));
     await_a_list_of(&rig, 2);
     drop(swap);
-    await_a_list_of(&rig, 1);
+    let has_lapsed = || orders(&rig)["steps"].as_array()?.contains(&"lapsed".into()).then_some(());
+    eventually("the killed command's step to lapse", has_lapsed);
     ["r01-s05", "r01-s06"].iter().for_each(|it| signal(rig.pid(it), Signal::CONT));
     let roster = eventually("the earlier swap", || {
         rig.get("w1", "/v1/reaches/r01/roster").filter(|it| it.contains("r01-s05"))
@@ -44,8 +46,7 @@ fn a_killed_command_leaves_only_the_earlier_orders() {
 
 /// The second swap must follow an erasure that only the first can begin.
 #[test]
-#[should_panic(expected = "a roster has changed")]
-fn known_issue_a_list_of_swaps_that_is_refused_half_way_changes_no_roster() {
+fn a_list_of_swaps_that_is_refused_half_way_says_what_stands() {
     let rig = Rig::signing(&SMALL.replace("--stations 4", "--stations 5"));
     paused_newcomer(&rig, "r01-s01", "r01-s06");
     paused_newcomer(&rig, "r01-s02", "r01-s07");
@@ -55,6 +56,8 @@ fn known_issue_a_list_of_swaps_that_is_refused_half_way_changes_no_roster() {
     rig.kill("r01-s05");
     ["r01-s06", "r01-s07"].iter().for_each(|it| signal(rig.pid(it), Signal::CONT));
     let output = swap.wait_with_output().unwrap();
-    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("retire"));
-    assert_eq!(rig.rosters_made(), 0, "a roster has changed");
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains("retire"), "{said}");
+    assert!(said.trim_end().ends_with("and stand: swap r01-s01 for r01-s06"), "{said}");
+    assert_eq!(rig.rosters_made(), 1);
 }

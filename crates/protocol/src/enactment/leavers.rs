@@ -4,15 +4,15 @@
 use basin_reading::{Member, NodeKey, Page, Roster};
 
 use super::review::{Review, names, wait_unless};
-use crate::orders::{Step, Wait};
+use crate::orders::{Step, Wait, bears_a_leavers_disk};
 use crate::roster::Change;
 
 impl Review<'_> {
     /// The station that this step takes out, unless its disk is guarded or counts among the liars' anyway.
     pub(super) fn unguarded_leaver(&self, step: &Step) -> Option<&Member> {
-        let (Change::SwapStation { outgoing: leaver, .. } | Change::Vacate(leaver)) = &step.change
-        else {
-            return None;
+        let leaver = match &step.change {
+            Change::Vacate(leaver) => leaver,
+            other => other.swap()?.0,
         };
         let counts = !step.conditions.is_guarded && !self.state.barred.contains(leaver);
         self.rosters.newest().stations.iter().find(|it| it.key == *leaver && counts).map(|it| &**it)
@@ -22,6 +22,17 @@ impl Review<'_> {
     pub(super) fn judge_old_shares(&self, step: &Step) -> Result<(), Wait> {
         match self.unguarded_leaver(step).filter(|it| self.shares_with_a_leaver(&it.key)) {
             Some(leaver) => Err(Wait::OldShares(leaver.name.clone())),
+            None => Ok(()),
+        }
+    }
+
+    /// With an odd number of stations, the disk of one leaver and the liars would make the key. A leaver
+    /// holds a share until the erasure, so it must be there to take part in that.
+    pub(super) fn judge_leaver(&self, step: &Step) -> Result<(), Wait> {
+        let at_risk =
+            self.unguarded_leaver(step).filter(|_| !bears_a_leavers_disk(self.rosters.newest()));
+        match at_risk.filter(|it| self.word_of(&it.key).is_none()) {
+            Some(leaver) => Err(Wait::Leaver(leaver.name.clone())),
             None => Ok(()),
         }
     }

@@ -35,7 +35,7 @@ pub fn propose(at: &Situation, readiness: &Readiness) -> Option<Deed> {
     deed.or_else(|| {
         let is_held_up =
             at.standing_list().is_none() && scale_in_doubt_from(at.rosters, at.log).is_some();
-        is_held_up.then_some(Deed::Pass)
+        (is_held_up || review.has_a_fresh_lapse()).then_some(Deed::Pass)
     })
 }
 

@@ -8,7 +8,7 @@ use basin_reading::NodeKey;
 use crate::identity::Identity;
 use crate::log::Log;
 use crate::offence::{Offence, require};
-use crate::orders::Ready;
+use crate::orders::{Ready, bears_a_leavers_disk};
 use crate::roster::{Change, KnownRoster, Rosters};
 use crate::statement::Signed;
 
@@ -16,13 +16,14 @@ use crate::statement::Signed;
 pub(super) fn needs_word_of(change: &Change, roster: &KnownRoster, node: &NodeKey) -> bool {
     let is_witness = |key| roster.witness_seat(key).is_some();
     match change {
-        Change::SwapStation { incoming, .. } => incoming.key == *node,
         Change::AddWitness(witness) => witness.key == *node || is_witness(node),
         Change::RemoveWitness(member) | Change::Readdress { member, .. } => {
             member != node && is_witness(member) && is_witness(node)
         }
         Change::WireVersion(_) => roster.members().any(|it| it.key == *node),
-        _ => false,
+        _ => change.swap().is_some_and(|(outgoing, incoming)| {
+            incoming.key == *node || (outgoing == node && !bears_a_leavers_disk(roster))
+        }),
     }
 }
 
@@ -73,6 +74,7 @@ impl Announcer {
         };
         list.statement.steps.iter().zip(0..).any(|(step, index)| {
             !adopted.enacted.with(adopted.skipped).contains(index)
+                && now_ms < list.statement.expiry_ms(step)
                 && needs_word_of(&step.change, rosters.newest(), &self.identity.key())
         })
     }

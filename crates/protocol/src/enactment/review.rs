@@ -101,6 +101,25 @@ impl Review<'_> {
         self.state.orders.list.is_some_and(|it| it.is_live(self.rosters.newest(), self.time_ms))
     }
 
+    fn has_expired(&self, index: u8, at_ms: u64) -> bool {
+        self.log.list().is_some_and(|Signed { statement: list, .. }| {
+            list.steps.get(usize::from(index)).is_some_and(|it| list.expiry_ms(it) <= at_ms)
+        })
+    }
+
+    fn last_record_ms(&self) -> u64 {
+        self.log.head().map_or(0, |it| it.value.entry.time_ms)
+    }
+
+    /// Whether a step has expired since the last record, while its list lives on. The steps that follow
+    /// it wait for a record after its expiry, since it may have been settled elsewhere until then (O2).
+    pub(super) fn has_a_fresh_lapse(&self) -> bool {
+        let is_fresh = |(state, index): (&StepState, u8)| {
+            *state == StepState::Lapsed && !self.has_expired(index, self.last_record_ms())
+        };
+        self.is_live() && self.states().iter().zip(0..).any(is_fresh)
+    }
+
     pub(super) fn states(&self) -> Vec<StepState> {
         let steps = self.log.list().map_or(&[][..], |it| &it.statement.steps);
         let mut states = Vec::new();
@@ -126,9 +145,9 @@ impl Review<'_> {
     }
 
     fn pending(&self, step: &Step, index: u8, earlier: &[StepState]) -> StepState {
-        let is_finished = |index: &u8| {
-            let state = earlier.get(usize::from(*index));
-            matches!(state, Some(StepState::Enacted { .. } | StepState::Skipped(_)))
+        let is_finished = |index: &u8| match earlier.get(usize::from(*index)) {
+            Some(StepState::Enacted { .. } | StepState::Skipped(_)) => true,
+            _ => self.has_expired(*index, self.last_record_ms()),
         };
         let awaited = step.conditions.after.iter().find(|it| !is_finished(it));
         let is_spent =
@@ -136,7 +155,7 @@ impl Review<'_> {
         match (awaited, self.next_roster(step)) {
             (None, Err(why)) => StepState::Skipped(why.to_string()),
             _ if is_spent => StepState::Skipped("it was not applicable in its turn".into()),
-            _ if !self.is_live() => StepState::Lapsed,
+            _ if !self.is_live() || self.has_expired(index, self.time_ms) => StepState::Lapsed,
             (Some(awaited), _) => StepState::Waiting(Wait::Step(*awaited)),
             (None, Ok(next)) => {
                 self.judge(step, &next).map_or_else(StepState::Waiting, |()| StepState::Ready)
@@ -152,9 +171,10 @@ impl Review<'_> {
             step.change.changes_a_station() || matches!(step.change, Change::Authority(_));
         wait_unless(!outdates_waivers || self.state.founding.is_some(), || Wait::Founding)?;
         match &step.change {
-            Change::SwapStation { incoming, .. } => {
+            Change::SwapStation { incoming, .. } | Change::SwapCalibrated { incoming, .. } => {
                 self.judge_old_shares(step)?;
                 self.judge_newcomer(incoming)?;
+                self.judge_leaver(step)?;
                 wait_unless(self.are_all_dealt_to(), || Wait::Sharing)?;
             }
             Change::AddWitness(witness) => {

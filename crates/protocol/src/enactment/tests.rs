@@ -8,8 +8,9 @@ use crate::fixture::{PERIOD_MS, Reach, authority, member, signatures, station, w
 use crate::identity::Identity;
 use crate::log::{Confirmation, Erasure, Post};
 use crate::orders::rehearsal::sign_old_format;
-use crate::orders::{BadList, Enactment, List, Step, StepState, Wait};
-use crate::roster::{BadRoster, Change};
+use crate::orders::{BadList, Conditions, Enactment, List, Step, StepState, Wait};
+use crate::roster::{BadRoster, Calibration, Change, Gauge, Table};
+use crate::statement::{decode, encode};
 
 fn swap(outgoing: u8, incoming: u8) -> Change {
     Change::SwapStation {
@@ -170,7 +171,7 @@ fn o3_no_step_is_prevoted_once_a_higher_list_has_been_held_for_a_round() {
 #[test]
 fn o3_o4_a_leader_can_alter_nothing_of_an_enactment() {
     let mut reach = ordered([swap(0, 8)]);
-    announce(&mut reach, [station(8)]);
+    announce(&mut reach, [0, 4, 8].map(station));
     let Some(Deed::Enactment(good)) = proposed(&reach) else { panic!("it is not ready") };
     let lies: [fn(&mut Enactment); 6] = [
         |it| it.from_epoch -= 1,
@@ -190,11 +191,11 @@ fn o3_o4_a_leader_can_alter_nothing_of_an_enactment() {
 #[test]
 fn o5_a_word_is_good_for_three_epochs_and_one_roster() {
     let mut reach = ordered([tolerate(1), swap(0, 8)]);
-    announce(&mut reach, [station(8)]);
+    announce(&mut reach, [0, 4, 8].map(station));
     assert_eq!(wait(&reach, 1), None);
     enact(&mut reach);
     assert!(matches!(wait(&reach, 1), Some(Wait::Newcomer(_))));
-    announce(&mut reach, [station(8)]);
+    announce(&mut reach, [0, 4, 8].map(station));
     let waits = [1, 2, 3].map(|_| {
         reach.now_ms += PERIOD_MS;
         wait(&reach, 1).is_some()
@@ -234,9 +235,9 @@ fn after_a_swap(is_guarded: bool) -> Reach {
     let mut list = list(&reach, [swap(4, 8), swap(0, 9)]);
     list.steps[0].conditions.is_guarded = is_guarded;
     adopt(&mut reach, list);
-    announce(&mut reach, [station(8)]);
+    announce(&mut reach, [0, 4, 8].map(station));
     enact(&mut reach);
-    announce(&mut reach, [station(9)]);
+    announce(&mut reach, [0, 9].map(station));
     assert_eq!(wait(&reach, 1) == Some(Wait::Sharing), is_guarded);
     reach.share(reach.proposed().unwrap());
     reach
@@ -328,4 +329,83 @@ fn r4_a_second_removal_waits_for_the_stations_whose_parts_it_would_take() {
     list.steps[0].conditions.excused = (1..5).map(|seat| station(seat).key()).collect();
     adopt(&mut reach, list);
     assert_eq!(wait(&reach, 0), Some(Wait::Parts(names([station(0)]))));
+}
+
+#[test]
+fn o6_in_a_reach_of_odd_size_a_leaver_is_running_or_guarded() {
+    let mut reach = ordered([swap(0, 8)]);
+    announce(&mut reach, [station(8)]);
+    assert_eq!(wait(&reach, 0), Some(Wait::Leaver(station(0).key().to_string())));
+    let mut guarded = list(&reach, [swap(0, 8), swap(1, 9)]);
+    guarded.steps[0].conditions.is_guarded = true;
+    adopt(&mut reach, guarded);
+    announce(&mut reach, [1, 9].map(station));
+    assert_eq!([wait(&reach, 0), wait(&reach, 1)], [None, None]);
+}
+
+#[test]
+fn o2_a_step_lapses_at_its_own_expiry_and_those_after_it_wait_for_a_record() {
+    let mut reach = Reach::founded(4);
+    let expires_ms = reach.now_ms + PERIOD_MS;
+    let mut list = List { expires_ms, ..list(&reach, [tolerate(1), tolerate(2)]) };
+    list.steps[1].conditions.expires_ms = Some(u64::MAX);
+    adopt(&mut reach, list);
+    let first = proposed(&reach).unwrap();
+    reach.now_ms = expires_ms + PERIOD_MS;
+    assert!(!approves(&reach.situation(), &first));
+    assert_eq!(states(&reach), [StepState::Lapsed, StepState::Waiting(Wait::Step(0))]);
+    assert_eq!(proposed(&reach), Some(Deed::Pass));
+    reach.settle(Deed::Pass);
+    enact(&mut reach);
+    assert_eq!(reach.known.rosters.newest().settings.tolerance_mm, Some(2));
+    assert_eq!(proposed(&reach), None);
+}
+
+#[test]
+fn o1_conditions_without_an_expiry_keep_the_bytes_that_earlier_releases_signed() {
+    let old = Conditions { remain: 4, despite_lacking_history: true, ..Conditions::default() };
+    assert_eq!(encode(&old), [0, 0, 4, 1, 0]);
+    for it in [Conditions { expires_ms: Some(7), ..old.clone() }, Conditions::default(), old] {
+        assert_eq!(decode(&encode(&it)), Ok(it));
+    }
+}
+
+fn swap_with(outgoing: u8, incoming: u8, datum: &str, table: &Table) -> Change {
+    let (datum, position) = (datum.to_owned().try_into().ok(), [1, 2].try_into().ok());
+    Change::SwapCalibrated {
+        outgoing: station(outgoing).key(),
+        incoming: member(station(incoming).key()),
+        gauge: Box::new(Gauge { datum, table: Some(table.clone()), position }),
+    }
+}
+
+#[test]
+fn o11_a_swap_needs_a_table_on_the_datum_and_its_newcomer_has_that_from_its_first_epoch() {
+    let table = Table::try_from(vec![(0, 100), (1, 101)]).unwrap();
+    let tables = (0..5).map(|it| (station(it).key(), Some(table.clone()))).collect();
+    let datum = "NAVD88".to_owned().try_into().ok();
+    let mut reach = ordered([
+        Calibration { datum, tables, ..Calibration::default() }.into(),
+        swap(1, 6),
+        swap_with(2, 7, "ODN", &table),
+        swap_with(0, 8, "NAVD88", &table),
+    ]);
+    reach.now_ms += PERIOD_MS;
+    enact(&mut reach);
+    let scale = reach.known.rosters.newest().annex.scale;
+    assert!(matches!(states(&reach)[1..3], [StepState::Skipped(_), StepState::Skipped(_)]));
+    announce(&mut reach, [0, 8].map(station));
+    enact(&mut reach);
+    let (rosters, roster) = (&reach.known.rosters, reach.known.rosters.newest());
+    assert_eq!(rosters.calibrated_mm(&station(8).key(), roster.from_epoch, 5), Some(105));
+    assert_eq!(roster.annex.scale, scale);
+}
+
+#[test]
+fn o1_a_list_has_room_for_the_longest_table_in_each_of_its_steps() {
+    let points = (i32::MIN..).map(|mm| (mm, mm)).take(Table::MAX_POINTS);
+    let table = Table::try_from(Vec::from_iter(points)).unwrap();
+    let swaps = (0..List::MAX_STEPS as u8).map(|it| swap_with(it, it + 5, "", &table));
+    let reach = Reach::founded(4);
+    list(&reach, swaps).preview(&reach.known.rosters).unwrap();
 }

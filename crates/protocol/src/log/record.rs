@@ -332,7 +332,7 @@ impl State {
                     entry: id,
                     digest: list.digest(),
                     signer: roster.settings.authority,
-                    ends_ms: list.expires_ms.min(time_ms.saturating_add(List::MAX_LIFE_MS)),
+                    ends_ms: list.last_expiry_ms().min(time_ms.saturating_add(List::MAX_LIFE_MS)),
                     enacted: Seats::default(),
                     skipped: Seats::default(),
                 });

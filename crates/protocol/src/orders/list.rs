@@ -15,10 +15,11 @@ use crate::statement::{Digest, Signed, Statement, encode};
 pub struct List {
     /// Adopting a list cancels what is unfinished of any with a lower number.
     pub number: u64,
-    /// The Unix time from which nothing more of it is carried out.
+    /// The Unix time from which it is not adopted. That also ends `without`, and each step that has no
+    /// expiry of its own.
     pub expires_ms: u64,
     pub steps: Vec<Step>,
-    /// While the list is live, old shares are erased without these stations' confirmations (O7).
+    /// Until its expiry, old shares are erased without these stations' confirmations (O7).
     pub without: BTreeSet<NodeKey>,
 }
 
@@ -50,12 +51,22 @@ pub enum BadList {
 
 impl List {
     pub const MAX_STEPS: usize = 64;
-    /// A record that carries a list must fit in a message, beside a lock on another.
-    pub const MAX_BYTES: usize = 32 * 1024;
+    /// A record that carries a list must fit in a message, beside a lock on another. This is
+    /// enough for [`Self::MAX_STEPS`] swaps, each with the longest table.
+    pub const MAX_BYTES: usize = 64 * 1024;
     /// No mistyped number can use the numbers up.
     pub const MAX_NUMBER_GAP: u64 = 1000;
     /// A list ends so long after its adoption, whatever its expiry says.
     pub const MAX_LIFE_MS: u64 = 7 * 24 * 60 * 60 * 1000;
+
+    pub fn expiry_ms(&self, step: &Step) -> u64 {
+        step.conditions.expires_ms.unwrap_or(self.expires_ms)
+    }
+
+    /// The Unix time from which nothing more of it is carried out.
+    pub fn last_expiry_ms(&self) -> u64 {
+        self.steps.iter().map(|it| self.expiry_ms(it)).fold(self.expires_ms, u64::max)
+    }
 
     /// Signs it, if it passes [`Self::preview`] and the key is the newest roster's authority.
     pub fn signed(self, rosters: &Rosters, authority: &Identity) -> Result<Signed<Self>, BadList> {

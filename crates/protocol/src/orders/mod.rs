@@ -17,7 +17,7 @@ pub use self::evidence::{Enactment, Ready, Wiped};
 pub use self::list::{BadList, List};
 pub use self::progress::{Adopted, Progress};
 pub use self::report::{OrdersReport, StepState, Wait};
-pub use self::step::{Conditions, Step, check_workable};
+pub use self::step::{Conditions, Step, bears_a_leavers_disk, check_workable};
 use crate::roster::{Amendment, Waiver};
 use crate::statement::Signed;
 

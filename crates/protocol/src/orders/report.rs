@@ -33,7 +33,7 @@ pub enum StepState {
     },
     /// It is not applicable, for this reason.
     Skipped(String),
-    /// Its list has ended.
+    /// It has expired, or its list has ended.
     Lapsed,
     Waiting(Wait),
     /// This witness would propose it.
@@ -68,6 +68,8 @@ pub enum Wait {
     Parts(Vec<String>),
     /// The members that have not signed that they speak the version.
     Version(Vec<String>),
+    /// The leaver of a reach of odd size, which must be running to erase its own share.
+    Leaver(String),
 }
 
 impl fmt::Display for Wait {
@@ -83,6 +85,12 @@ impl fmt::Display for Wait {
                 f,
                 "{name} to erase the shares that it has in common with an earlier leaver: order \
                  `retire`, or say that its disk is `guarded` (--despite-old-shares)"
+            ),
+            Self::Leaver(name) => write!(
+                f,
+                "{name} to be running and connected, so that it can erase its own share: with an odd \
+                 number of stations, its disk and the liars would give the key. If it is dead, say \
+                 that its disk is `guarded` (--despite-old-shares), or `vacate` its seat first"
             ),
             Self::Witnesses(names) => {
                 write!(f, "more witnesses to be ready: no word from {}", names.join(", "))
@@ -103,7 +111,7 @@ impl fmt::Display for StepState {
                 write!(f, "enacted as roster {generation}, from epoch {from_epoch}")
             }
             Self::Skipped(why) => write!(f, "skipped: {why}"),
-            Self::Lapsed => write!(f, "not enacted before its list ended"),
+            Self::Lapsed => write!(f, "not enacted before it expired"),
             Self::Waiting(wait) => write!(f, "waits for {wait}"),
             Self::Ready => write!(f, "ready"),
         }

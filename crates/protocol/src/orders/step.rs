@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use basin_reading::{Epoch, NodeKey, Roster};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::roster::{BadRecovery, BadRoster, Change, Timing};
 use crate::statement::Digest;
@@ -16,8 +16,9 @@ pub struct Step {
 
 /// What a step must wait for, and which of the usual waits the operator takes on itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Conditions {
-    /// The indices of earlier steps, which must be enacted or skipped first.
+    /// The indices of earlier steps, which must be enacted, skipped or lapsed first.
     pub after: BTreeSet<u8>,
     /// For a swap: the leaver's disk is locked away, intact until the erasure, and then destroyed (O6).
     pub is_guarded: bool,
@@ -28,6 +29,48 @@ pub struct Conditions {
     /// For a witness's removal: the stations whose parts it need not wait for (R4).
     /// For a wire version: the members that need not speak it (O11).
     pub excused: BTreeSet<NodeKey>,
+    /// The Unix time from which it is not enacted, if that is not its list's. A list repeats the
+    /// unfinished steps of the last, and each keeps the expiry that it was ordered with (O2).
+    #[serde(default)]
+    pub expires_ms: Option<u64>,
+}
+
+/// The stored form of `despite_lacking_history` and `expires_ms`. The first two variants encode as the
+/// flag alone did up to data format 9, so the signatures on older lists still hold.
+#[derive(Serialize, Deserialize)]
+enum FlagAndExpiry {
+    False,
+    True,
+    Both(bool, u64),
+}
+
+impl Serialize for Conditions {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        if out.is_human_readable() {
+            return Self::serialize(self, out);
+        }
+        let both = match (self.despite_lacking_history, self.expires_ms) {
+            (false, None) => FlagAndExpiry::False,
+            (true, None) => FlagAndExpiry::True,
+            (flag, Some(expires_ms)) => FlagAndExpiry::Both(flag, expires_ms),
+        };
+        (&self.after, self.is_guarded, self.remain, both, &self.excused).serialize(out)
+    }
+}
+
+impl<'de> Deserialize<'de> for Conditions {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        if input.is_human_readable() {
+            return Self::deserialize(input);
+        }
+        let (after, is_guarded, remain, both, excused) = Deserialize::deserialize(input)?;
+        let (despite_lacking_history, expires_ms) = match both {
+            FlagAndExpiry::False => (false, None),
+            FlagAndExpiry::True => (true, None),
+            FlagAndExpiry::Both(flag, expires_ms) => (flag, Some(expires_ms)),
+        };
+        Ok(Self { after, is_guarded, remain, despite_lacking_history, excused, expires_ms })
+    }
 }
 
 impl Conditions {
@@ -93,6 +136,9 @@ impl Step {
                 return Err(BadRoster::VacantKey(newcomer.name.clone()));
             }
         }
+        if let Some((_, it)) = self.change.swap().filter(|it| next.annex.awaits_table(&it.1.key)) {
+            return Err(BadRoster::NoTable(it.name.clone()));
+        }
         let (left, remain) = (next.witnesses.len(), usize::from(self.conditions.remain));
         if left < remain {
             return Err(BadRoster::TooFewRemain { left, remain });
@@ -106,6 +152,12 @@ impl Step {
             && (next.settings, &next.annex) == (previous.settings, &previous.annex);
         if is_the_same { Err(BadRoster::NoChange) } else { Ok(next) }
     }
+}
+
+/// Whether the liars and the disk of one leaver hold too few shares to sign. That is so only with an even
+/// number of stations (O6).
+pub fn bears_a_leavers_disk(roster: &Roster) -> bool {
+    roster.quorum().one_honest() < roster.quorum().honest_alone()
 }
 
 /// Refuses a witness that nobody could dial, and a Δ with which no epoch could end in time.
@@ -130,7 +182,11 @@ fn depends_on(later: &Change, earlier: &Change) -> bool {
         ours.is_empty() && std::mem::discriminant(later) == std::mem::discriminant(earlier);
     // A table is for one datum, so it must come on the side of a change of datum on which it is listed.
     let calibrations = later.calibration().zip(earlier.calibration());
+    let sets_a_datum = later.calibration().is_some_and(|it| it.datum.is_some());
     matches!(later, Change::Authority(_))
+        // A newcomer's table is on the scale that the steps before its swap have made.
+        || (later.swap().is_some() && earlier.calibration().is_some())
+        || (sets_a_datum && earlier.swap().is_some())
         || calibrations.is_some_and(|(one, other)| one.datum.is_some() || other.datum.is_some())
         || (changes_the_set(later) && changes_the_set(earlier))
         || ours.iter().any(|member| theirs.contains(member))
@@ -139,13 +195,12 @@ fn depends_on(later: &Change, earlier: &Change) -> bool {
 
 fn concerned(change: &Change) -> Vec<NodeKey> {
     match change {
-        Change::SwapStation { outgoing, incoming } => vec![*outgoing, incoming.key],
         Change::AddWitness(witness) => vec![witness.key],
         Change::RemoveWitness(member)
         | Change::Vacate(member)
         | Change::Readdress { member, .. }
         | Change::Calibrate { station: member, .. } => vec![*member],
         Change::Recalibrate(calibration) => calibration.stations().copied().collect(),
-        _ => Vec::new(),
+        _ => change.swap().map_or(Vec::new(), |(outgoing, incoming)| vec![*outgoing, incoming.key]),
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use basin_reading::{Epoch, Member, NodeKey, Roster, Settings};
 use serde::{Deserialize, Serialize};
 
-use super::{BadRecovery, Calibration, Recovery, Table};
+use super::{BadRecovery, Calibration, Gauge, Recovery, Table};
 use crate::identity::is_weak;
 use crate::seats::Seats;
 use crate::statement::{Digest, Statement};
@@ -91,6 +91,13 @@ pub enum Change {
     /// As data formats 7 and 8 stored it. It keeps the tables of an earlier datum, and begins no scale.
     OldRecalibrate(Box<Calibration>),
     Recalibrate(Box<Calibration>),
+    /// A swap whose newcomer has its table and position from its first epoch (O11).
+    /// [`Self::swap`] matches both kinds of swap.
+    SwapCalibrated {
+        outgoing: NodeKey,
+        incoming: Member,
+        gauge: Box<Gauge>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -164,6 +171,13 @@ pub enum BadRoster {
     CalibrationBytes(usize),
     #[error("an earlier release planned this calibration: plan it again")]
     OldCalibration,
+    #[error(
+        "the reach has a datum, so {0} could report nothing without a table. Give it one with a \
+         `calibrate` row in the same list, or with --table"
+    )]
+    NoTable(String),
+    #[error("the table of {0} is for another datum than the reach's")]
+    OtherDatum(String),
 }
 
 /// What every roster must satisfy, the charter included.
@@ -216,15 +230,23 @@ pub fn digest(roster: &Roster) -> Digest {
 impl Change {
     /// Whether it changes who holds a station's seat.
     pub fn changes_a_station(&self) -> bool {
-        matches!(self, Self::SwapStation { .. } | Self::Vacate(_))
+        self.swap().is_some() || matches!(self, Self::Vacate(_))
+    }
+
+    /// The station that leaves and the one that takes its seat, if it is a swap of stations.
+    pub fn swap(&self) -> Option<(&NodeKey, &Member)> {
+        match self {
+            Self::SwapStation { outgoing, incoming }
+            | Self::SwapCalibrated { outgoing, incoming, .. } => Some((outgoing, incoming)),
+            _ => None,
+        }
     }
 
     /// The member that it brings in, and whether that is a witness.
     pub fn newcomer(&self) -> Option<(&Member, bool)> {
         match self {
-            Self::SwapStation { incoming, .. } => Some((incoming, false)),
             Self::AddWitness(witness) => Some((witness, true)),
-            _ => None,
+            _ => self.swap().map(|(_, incoming)| (incoming, false)),
         }
     }
 
@@ -238,12 +260,16 @@ impl Change {
         next.previous = digest(previous).0;
         next.from_epoch = from_epoch;
         match self {
-            Self::SwapStation { outgoing, incoming } => {
+            Self::SwapStation { outgoing, incoming }
+            | Self::SwapCalibrated { outgoing, incoming, .. } => {
                 let mut seats = next.stations.iter_mut();
                 let seat = seats.find(|it| [*outgoing, outgoing.vacated()].contains(&it.key));
                 *seat.ok_or(BadRoster::NoSuchMember)? = Arc::new(incoming.clone());
                 next.annex.tables.remove(outgoing);
                 next.annex.positions.remove(outgoing);
+                if let Self::SwapCalibrated { gauge, .. } = self {
+                    gauge.write_into(incoming, &mut next)?;
+                }
             }
             Self::Vacate(station) => {
                 let seat =

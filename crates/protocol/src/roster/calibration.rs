@@ -1,12 +1,13 @@
 //! Tables, positions and the datum, which one step sets together (O11).
 //!
 //! Were each table a step, a reach would report on two scales for minutes, and its level would
-//! wander from the one to the other.
+//! wander from the one to the other. For the same reason a newcomer's table is part of its swap: as a
+//! later step it would leave the seat silent meanwhile, which costs the reach an honest report.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use basin_reading::{Datum, Epoch, NodeKey, Position, Roster, Scale};
+use basin_reading::{Datum, Epoch, Member, NodeKey, Position, Roster, Scale};
 use serde::{Deserialize, Serialize};
 
 use super::{BadRoster, Change, Rosters, Table};
@@ -23,6 +24,39 @@ pub struct Calibration {
     pub tables: BTreeMap<NodeKey, Option<Table>>,
     #[serde(with = "pairs")]
     pub positions: BTreeMap<NodeKey, Position>,
+}
+
+/// What a swap says of its newcomer's gauge. It begins no new scale.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gauge {
+    /// The datum that the table was made for. The swap applies only to a roster with that datum.
+    pub datum: Option<Datum>,
+    pub table: Option<Table>,
+    pub position: Option<Position>,
+}
+
+impl Gauge {
+    /// The same as a calibration of this station.
+    pub fn of(&self, station: NodeKey) -> Calibration {
+        Calibration {
+            tables: self.table.iter().map(|it| (station, Some(it.clone()))).collect(),
+            positions: self.position.iter().map(|it| (station, *it)).collect(),
+            ..Calibration::default()
+        }
+    }
+
+    pub(super) fn write_into(
+        &self,
+        station: &Member,
+        roster: &mut Roster,
+    ) -> Result<(), BadRoster> {
+        if self.table.is_some()
+            && !Datum::are_same(self.datum.as_ref(), roster.annex.datum.as_ref())
+        {
+            return Err(BadRoster::OtherDatum(station.name.clone()));
+        }
+        self.of(station.key).write_into(roster)
+    }
 }
 
 /// A witness's status shows the live list as JSON, in which only text can be a map's key.
@@ -114,7 +148,18 @@ impl From<Calibration> for Change {
 }
 
 impl Change {
-    /// The calibration that it makes, in whichever data format it was ordered.
+    /// The tables and positions that it sets: those of a calibration, or of a swap's newcomer.
+    pub fn gauges(&self) -> Option<Cow<'_, Calibration>> {
+        match self {
+            Self::SwapCalibrated { incoming, gauge, .. } => {
+                Some(Cow::Owned(gauge.of(incoming.key)))
+            }
+            _ => self.calibration(),
+        }
+    }
+
+    /// The calibration that it makes, in whichever data format it was ordered. A swap is none, since it
+    /// never changes the scale.
     pub fn calibration(&self) -> Option<Cow<'_, Calibration>> {
         match self {
             Self::Recalibrate(it) | Self::OldRecalibrate(it) => Some(Cow::Borrowed(it)),
@@ -137,6 +182,9 @@ impl Rosters {
         let last = changes.find_map(|change| match change {
             Change::Recalibrate(it) | Change::OldRecalibrate(it) => it.tables.get(station),
             Change::Calibrate { station: its, table } if its == station => Some(table),
+            Change::SwapCalibrated { incoming, gauge, .. } if incoming.key == *station => {
+                Some(&gauge.table)
+            }
             _ => None,
         });
         last?.as_ref()
@@ -146,7 +194,7 @@ impl Rosters {
     fn is_left_on_an_old_datum(&self, station: &NodeKey, epoch: Epoch) -> bool {
         let so_far = self.since(0).windows(2).rev().skip_while(|it| it[1].from_epoch > epoch);
         let mut verdicts = so_far.filter_map(|it| {
-            let step = it[1].amendment.as_ref()?.change.calibration()?;
+            let step = it[1].amendment.as_ref()?.change.gauges()?;
             let [before, after] = [&it[0], &it[1]].map(|it| it.annex.datum.as_ref());
             let is_set = step.tables.contains_key(station);
             let moves_the_rest =

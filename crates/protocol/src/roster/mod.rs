@@ -34,7 +34,7 @@ use std::sync::Arc;
 use basin_reading::{Epoch, Member, NodeKey, Roster, Schedule};
 
 pub use self::amendment::*;
-pub use self::calibration::Calibration;
+pub use self::calibration::{Calibration, Gauge};
 pub use self::link::*;
 pub use self::recovery::*;
 pub use self::table::Table;

@@ -4,6 +4,7 @@ use super::*;
 use crate::authority::checks::check;
 use crate::authority::courier::Courier;
 use crate::authority::fixture::{amended, charter, identity, member, sharing};
+use crate::authority::foresight::obstacle;
 
 fn register() -> Register {
     Rosters::new(charter(), 0).into()
@@ -187,12 +188,14 @@ fn a_witness_that_was_there_all_along_has_replaced_nobody() {
     assert!(refusal.to_string().contains("did not take its place"));
 }
 
-/// If the machine of a command dies, its deputy dies too, and only the expiry ends its steps.
+/// If a command dies, only the expiry ends its steps.
 #[test]
-#[should_panic(expected = "outlives its command")]
-fn known_issue_a_step_beside_earlier_orders_lasts_as_long_as_those() {
-    let draft = plan(&waiting(&[eviction()]), &[delta(100)]);
-    assert!(draft.list.expires_ms <= 1000, "the step outlives its command");
+fn a_step_beside_earlier_orders_has_its_own_expiry_and_they_keep_theirs() {
+    let list = plan(&waiting(&[eviction()]), &[delta(100)]).list;
+    assert_eq!(Vec::from_iter(list.steps.iter().map(|it| list.expiry_ms(it))), [9000, 1000]);
+    assert_eq!(plan(&waiting(&[eviction()]), &[Action::Retire]).list.expires_ms, 1000);
+    let list = plan(&retiring(), &[delta(100)]).list;
+    assert_eq!((list.expires_ms, list.expiry_ms(&list.steps[0])), (9000, 1000));
 }
 
 #[test]
@@ -227,25 +230,99 @@ fn a_cancellation_fails_if_orders_that_were_sent_after_its_plan_are_enacted() {
     assert_eq!([Action::Cancel, delta(100)].map(passes), [false, true]);
 }
 
+fn calibrate(name: &str, zero_mm: i32) -> Action {
+    let table = vec![(0, zero_mm), (1, zero_mm + 1)].try_into().ok();
+    Action::Calibrate { station: name.into(), table }
+}
+
+/// A datum, with a table for each of these stations.
+fn survey(datum: &str, stations: impl IntoIterator<Item = u8>, zero_mm: i32) -> Vec<Action> {
+    let datum = Calibration { datum: datum.to_owned().try_into().ok(), ..Calibration::default() };
+    let tables = stations.into_iter().map(|it| calibrate(&format!("s{it}"), zero_mm));
+    tables.chain([Action::Set(datum.into())]).collect()
+}
+
+fn calibrated() -> Register {
+    amended(changes(&plan(&idle(), &survey("NAVD88", 1..=5, 100)).list).remove(0)).into()
+}
+
+/// How many stations report nothing, after each step of the list.
+fn silent(register: &Register, list: &List) -> Vec<usize> {
+    let count = |steps| {
+        let steps = list.steps[..steps].to_vec();
+        let roster = List { steps, ..list.clone() }.preview(register.rosters()).unwrap();
+        let seated = roster.stations.iter().filter(|it| !it.is_vacant());
+        seated.filter(|it| roster.annex.awaits_table(&it.key)).count()
+    };
+    (1..=list.steps.len()).map(count).collect()
+}
+
+#[test]
+fn o11_a_newcomers_table_and_position_are_part_of_its_swap() {
+    let position = [1, 2].try_into().unwrap();
+    let rows = [
+        Action::Vacate("s2".into()),
+        swap("s1", "s6"),
+        swap("s2", "s7"),
+        calibrate("s6", 6),
+        calibrate("s7", 7),
+        Action::Locate { station: "s6".into(), position },
+    ];
+    let Draft { list, fresh, .. } = plan_in(&calibrated(), &idle(), &rows).unwrap();
+    assert_eq!((silent(&calibrated(), &list), fresh), (vec![0; 3], vec![0, 1, 2]));
+    let positions = list.preview(calibrated().rosters()).unwrap().annex.positions;
+    assert_eq!(Vec::from_iter(positions.into_values()), [position]);
+}
+
+#[test]
+fn o11_a_reach_with_a_datum_takes_no_newcomer_without_a_table() {
+    let no_table = Action::Calibrate { station: "s6".into(), table: None };
+    for rows in [vec![swap("s1", "s6")], vec![swap("s1", "s6"), no_table]] {
+        let refusal = plan_in(&calibrated(), &idle(), &rows).err().unwrap();
+        assert!(refusal.to_string().contains("s6 could report nothing without a table"));
+    }
+}
+
+#[test]
+fn o11_swaps_beside_a_new_datum_silence_nobody_or_are_refused() {
+    let rows =
+        |first| [vec![swap("s1", "s6"), swap("s2", "s7")], survey("ODN", first..=7, 900)].concat();
+    for (register, first) in [(register(), 1), (register(), 3), (calibrated(), 1)] {
+        let list = plan_in(&register, &idle(), &rows(first)).unwrap().list;
+        assert_eq!(silent(&register, &list), [0; 3]);
+        assert!(!list.steps[2].conditions.after.is_empty(), "the steps could change places");
+    }
+    let refusal = plan_in(&calibrated(), &idle(), &rows(2)).err().unwrap();
+    assert!(refusal.to_string().contains("would silence s1"));
+    let dead = Standing { absent: [member(1).key].into(), ..idle() };
+    plan_in(&calibrated(), &dead, &rows(2)).unwrap();
+}
+
 #[test]
 fn o11_a_new_datum_ends_the_table_that_waits_with_a_newcomer() {
-    let table = |zero_mm| vec![(0, zero_mm), (1, zero_mm + 1)].try_into().ok();
-    let calibrate = |name: &str, mm| Action::Calibrate { station: name.into(), table: table(mm) };
-    let earlier = changes(&plan(&idle(), &[swap("s1", "s9"), calibrate("s9", 500)]).list);
-    let newcomer = earlier[0].newcomer().unwrap().0.key;
-    let its_table = |actions: &[Action]| {
-        let changes = changes(&plan(&waiting(&earlier), actions).list);
-        assert!(changes.contains(&earlier[0]));
-        changes.iter().find_map(|it| it.calibration()?.tables.get(&newcomer).cloned())
+    let earlier = plan_in(&calibrated(), &idle(), &[swap("s1", "s6"), calibrate("s6", 500)]);
+    let standing = waiting(&changes(&earlier.unwrap().list));
+    let its_zero_mm = |actions: &[Action]| {
+        let list = plan_in(&calibrated(), &standing, actions).ok()?.list;
+        let Change::SwapCalibrated { gauge, .. } = &list.steps.last()?.change else { return None };
+        Some(gauge.table.as_ref()?.level_mm(0))
     };
-    let mut rows =
-        Vec::from_iter(charter().stations[1..].iter().map(|it| calibrate(&it.name, 900)));
-    assert_eq!(its_table(&rows), Some(table(500)));
-    let datum = "NAVD88".to_owned().try_into().ok();
-    rows.push(Action::Set(Calibration { datum, ..Calibration::default() }.into()));
-    assert_eq!(its_table(&rows), None);
-    rows.push(calibrate("s9", 900));
-    assert_eq!(its_table(&rows), Some(table(900)));
+    assert_eq!(its_zero_mm(&survey("NAVD88", 1..=5, 900)), Some(500));
+    assert_eq!(its_zero_mm(&[calibrate("s6", 600)]), Some(600));
+    assert_eq!(its_zero_mm(&survey("ODN", 1..=5, 900)), None);
+    assert_eq!(its_zero_mm(&survey("ODN", 1..=6, 900)), Some(900));
+}
+
+#[test]
+fn o6_a_dead_leaver_of_an_odd_reach_is_refused_unless_it_is_guarded_or_vacated() {
+    let dead = Standing { absent: [member(1).key].into(), ..idle() };
+    let is_refused =
+        |standing: &Standing, draft: &Draft| obstacle(&register(), standing, draft).is_some();
+    let mut draft = plan(&dead, &[swap("s1", "s6")]);
+    assert!(is_refused(&dead, &draft) && !is_refused(&idle(), &draft));
+    draft.list.steps[0].conditions.is_guarded = true;
+    assert!(!is_refused(&dead, &draft));
+    assert!(!is_refused(&dead, &plan(&dead, &[Action::Vacate("s1".into()), swap("s1", "s6")])));
 }
 
 #[test]
