@@ -141,7 +141,7 @@ def test_a_witness_that_lacks_history_says_so_before_all_else(tmp_path: Path) ->
             basin.up()
         basin.command("down")
         config = basin.config_file("w4")
-        config.write_text(f"backfill_bytes_per_s = 0\n{config.read_text()}")
+        config.write_text(f"backfill_bytes_per_s = 1\n{config.read_text()}")
         basin.up()
         page, epoch = basin.url("/v1/reaches/r01/pages/latest"), basin.next_outcome()["epoch"]
         wait_for("the outage's pages", lambda: get_json(page)["page"]["last_epoch"] > epoch - 80)

@@ -31,9 +31,7 @@ pub use http::{
 };
 
 pub use present::since_boot;
-pub use reports::{
-    Finding, RECENT_REPORT_EPOCHS, ReportFiles, SPARE_REPORT_EPOCHS, UNCOPIED_REPORT_EPOCHS,
-};
+pub use reports::{Finding, RECENT_REPORT_EPOCHS, ReportFiles, SPARE_REPORT_EPOCHS};
 pub use store::snapshot;
 pub use store::{
     Conflict, MissedRun, Pages, Store, StoreError, read_all_that_can_be, upgrade_format,

@@ -1,6 +1,7 @@
 //! The JSON of the HTTP API, for its servers and its clients. Parsing verifies nothing.
 
 mod datum;
+mod handover;
 mod reports;
 mod voucher;
 
@@ -18,6 +19,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::datum::DatumName;
+pub use self::handover::{Copied, LateCursor, LateReportsJson, ReceiptJson};
 pub use self::reports::{
     BadReport, MAX_REPORT_EPOCHS_PER_ANSWER, ReportEventJson, ReportJson, ReportsJson, WITH_REPORTS,
 };
@@ -527,7 +529,7 @@ pub struct HealthJson {
 }
 
 /// So many reports fit one answer, though each holds the longest list of orders.
-pub const MAX_HEALTH_PER_ANSWER: usize = 8;
+pub const MAX_HEALTH_PER_ANSWER: usize = 4;
 
 /// The body of every refusal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -95,7 +95,7 @@ fn write_files(layout: &Layout, plan: &Plan, site: &Site, replaces: &str) -> Res
     let (name, config) = (&site.name, layout.config(&site.name));
     if site.role == Role::Witness {
         let member = enrol(layout, site)?;
-        witness_config(layout, site).save(&config)?;
+        witness_config(layout, plan, site).save(&config)?;
         return Ok(member);
     }
     let schedule = CharterFile::load(&layout.charter(site.reaches[0]))?.schedule;

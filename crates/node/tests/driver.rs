@@ -214,6 +214,7 @@ impl Basin {
 
     fn configure_witness(&self) {
         let config = WitnessConfig {
+            relays: Vec::new(),
             name: "w".into(),
             peer: self.witness.peer.clone(),
             http: self.witness.http.clone(),

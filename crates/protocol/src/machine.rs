@@ -155,6 +155,11 @@ pub enum Action {
         epoch: Epoch,
         held_ms: u64,
     },
+    /// Read the gauge likewise, though no report is due: the level is for the station's own record (A9).
+    SampleForTheRecord {
+        epoch: Epoch,
+        held_ms: u64,
+    },
     /// Work out [`Review::scores`] for the page that ends here, without holding up any event.
     Score {
         last_epoch: Epoch,
@@ -182,6 +187,9 @@ pub enum Action {
     /// A witness has newly checked these reports of an open epoch. Serve them to the relays, without
     /// waiting for any write.
     Reports(Epoch, Vec<SignedReport>),
+    /// A witness has checked these reports of past epochs, all of one station. Save them for the relays,
+    /// holding up no other write (A9).
+    LateReports(Vec<(Epoch, SignedReport)>),
     /// Keep the group key beside the identity, where emptying the data directory cannot lose it.
     Pin(GroupKey),
     /// Serve this to relays and clients. Whatever still matters is repeated at every start.
@@ -333,6 +341,11 @@ pub trait Ledger {
     /// Whether it has lately read all of its history from the disk, so that any damage is a gap by now.
     /// The first question under each roster starts that reading.
     fn is_read_back(&self, _generation: u64) -> bool {
+        true
+    }
+
+    /// Whether every [`Action::LateReports`] of this station is durable.
+    fn has_saved_late_reports(&self, _station: &NodeKey) -> bool {
         true
     }
 

@@ -19,6 +19,7 @@ use crate::recovery::mark::is_mark;
 use crate::roster::Amendment;
 use crate::signing::Memory;
 use crate::statement::decode;
+use crate::station::Entry;
 use crate::time::{Jump, Reservation};
 use crate::verdict::Verdict;
 use crate::voucher::VoucherSignature;
@@ -49,6 +50,7 @@ pub const KINDS: &[(&str, Decodes)] = &[
     ("proposals-", is::<Vec<Proposal>>),
     (READING_PREFIX, is::<SavedReading>),
     ("reported-ahead", is::<Epoch>),
+    ("reported-hour-", is::<(u64, Vec<Entry>)>),
     ("reported-next", is::<Reservation>),
     ("restored", is::<BTreeSet<Epoch>>),
     ("roster-", is::<Amendment>),

@@ -46,6 +46,7 @@ pub struct Relay {
     wrap: Arc<dyn Fn(Router) -> Router + Send + Sync>,
     residents: Option<basin_residents::Config>,
     alerts: AlertMemory,
+    receipts_key: Option<Arc<basin_protocol::Identity>>,
     stages: Stages,
 }
 
@@ -75,6 +76,7 @@ impl Relay {
             reaches: Vec::new(),
             wrap: Arc::new(|router| router),
             residents: None,
+            receipts_key: crate::receipts::own_key(&config.pin_dir),
             stages: Stages::open(&config.pin_dir),
             alerts: AlertMemory::new(&config.pin_dir),
         };
@@ -196,6 +198,7 @@ impl Relay {
         let limits = self.budget.limits(reaches.len(), sources)?;
         let mut server =
             Server::new(self.archives(), limits).for_relay().on_cores(self.budget.cores);
+        server = server.routes(crate::receipts::routes(&reaches, self.receipts_key.clone()));
         let (settings, stage_routes) =
             self.stages.choose(self.residents.clone(), &reaches, &config.peers, alerting).unzip();
         let mut places = settings.iter().flat_map(|it| &it.reaches);

@@ -1,4 +1,4 @@
-//! Follows a basin's witnesses, serves dams and residents, and holds no secret.
+//! Follows a basin's witnesses, serves dams and residents, and holds no secret that a reading rests on.
 //!
 //! A relay believes nobody but the charter. Everything else proves itself (`reach`):
 //!
@@ -22,12 +22,14 @@ mod disk;
 pub mod export;
 mod follow;
 pub mod in_order;
+mod late_reports;
 pub mod leaver;
 mod mend;
 mod peers;
 mod pins;
 mod present;
 mod reach;
+pub mod receipts;
 mod report_gaps;
 mod report_retention;
 mod reported_events;

@@ -6,9 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use basin_archive::wire::MAX_REPORT_EPOCHS_PER_ANSWER;
-use basin_archive::{
-    Finding, RECENT_REPORT_EPOCHS, ReportFiles, SPARE_REPORT_EPOCHS, UNCOPIED_REPORT_EPOCHS,
-};
+use basin_archive::{Finding, RECENT_REPORT_EPOCHS, ReportFiles, SPARE_REPORT_EPOCHS};
 use basin_reading::Epoch;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
@@ -45,20 +43,24 @@ pub async fn fill_from_a_witness(reach: &Arc<Reach>, witness: &str) {
     tokio::join!(
         fill(reach, witness, 1..spare.start, None),
         fill(reach, witness, spare, Some(&turns)),
-        relieve(reach, witness, &turns)
+        relieve(reach, witness, &turns),
+        crate::late_reports::follow(reach, witness)
     );
 }
 
-/// A witness keeps still older reports until a relay says that it has copied them. It never returns.
+/// A witness keeps still older reports until the relays sign for them. It never returns.
 async fn relieve(reach: &Arc<Reach>, witness: &str, turns: &Semaphore) {
     let (first_epoch, mut copied_before) = (first_epoch(reach).await, 0);
     loop {
         let ago = |epochs| reach.archive.open_epoch().saturating_sub(epochs);
-        let first = ago(UNCOPIED_REPORT_EPOCHS).max(first_epoch).max(copied_before);
+        let first = first_epoch.max(copied_before);
         let end = *ReportFiles::span_of(ago(SPARE_REPORT_EPOCHS)).start();
         if first < end {
             match copy_old(reach, witness, first..end, turns).await {
-                Ok(()) => copied_before = end,
+                Ok(()) => {
+                    copied_before = end;
+                    lock(&reach.copied).entry(witness.into()).or_default().before_epoch = end;
+                }
                 // Neither a full disk nor a witness that keeps no files is soon mended.
                 Err(
                     Untaken::Store(_) | Untaken::Client(ClientError::Refused { status: 404, .. }),
@@ -79,18 +81,26 @@ async fn copy_old(
     epochs: Range<Epoch>,
     turns: &Semaphore,
 ) -> Result<(), Untaken> {
-    let [list, receipt] =
-        [0, epochs.end].map(|it| reach.path(format!("reports/held?copied_before={it}")));
-    let listed: BTreeSet<Epoch> = reach.services.client.get_json(witness, &list).await?;
-    let mut from = epochs.start;
-    while from < epochs.end {
-        let (file, _turn) = (ReportFiles::span_of(from), turns.acquire().await);
-        let end = if listed.contains(file.start()) { file.end() + 1 } else { from };
-        from = fill_first_gaps(reach, witness, from..end, 0..0).await?.unwrap_or(file.end() + 1);
+    let listed: BTreeSet<Epoch> =
+        reach.services.client.get_json(witness, &reach.path("reports/held")).await?;
+    for file in listed.into_iter().map(ReportFiles::span_of) {
+        let (first, end) =
+            (epochs.start.max(*file.start()), epochs.end.min(file.end().saturating_add(1)));
+        if first >= end {
+            continue;
+        }
+        let mut next = Some(first);
+        while let Some(from) = next {
+            let _turn = turns.acquire().await;
+            next = fill_first_gaps(reach, witness, from..end, 0..0).await?;
+        }
+        let archive = reach.archive.clone();
+        let make_durable = move || {
+            archive.report_files().inspect(|it| it.distrust_if_inherited(first));
+            archive.sync_reports()
+        };
+        reach.disk.aside(make_durable).await??;
     }
-    let archive = reach.archive.clone();
-    reach.disk.aside(move || archive.sync_reports()).await??;
-    reach.services.client.get(witness, &receipt).await?;
     Ok(())
 }
 

@@ -63,7 +63,7 @@ async fn take_live(reach: &Reach, ReportEventJson { epoch, report }: ReportEvent
 ///
 /// A bad signature is not held against the source. Witnesses check by ZIP 215, so an honest one may pass
 /// on a liar's signature that the strict check here, and so an outside library, refuses.
-fn genuine_news(reach: &Reach, epoch: Epoch, claims: &[ReportJson]) -> Vec<SignedReport> {
+pub fn genuine_news(reach: &Reach, epoch: Epoch, claims: &[ReportJson]) -> Vec<SignedReport> {
     let (roster, held) = (reach.roster_at(epoch), reach.archive.reports(epoch));
     let claimed = roster.stations.iter().filter_map(|station| {
         Some(claims.iter().find(|it| it.station == station.name)?.signed_by(station.key))

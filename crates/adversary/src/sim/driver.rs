@@ -186,6 +186,10 @@ impl World {
                     self.history.epoch_mut(epoch).samples.insert(id, level_mm);
                 }
             }
+            Action::SampleForTheRecord { epoch, .. } => {
+                events
+                    .extend((node.gauge)(epoch).map(|level_mm| Event::Sample { epoch, level_mm }));
+            }
             Action::Score { last_epoch, review } => {
                 events.push_back(Event::Scored { last_epoch, scores: review.scores() });
             }
@@ -249,7 +253,7 @@ impl World {
                 self.note_departure(id);
                 self.switch_off(id);
             }
-            Action::Reports(..) => {}
+            Action::Reports(..) | Action::LateReports(_) => {}
             Action::Answered(_, answer) => node.answers.push(answer),
             Action::Ruling(ruling) => node.rulings.push(ruling),
             Action::Notice(severity, text) => {

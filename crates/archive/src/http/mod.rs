@@ -248,6 +248,7 @@ fn router(api: Arc<Api>, further_routes: Router) -> Router {
         .route("/v1/reaches/{reach}/epochs/{epoch}/reports", get(reports::one))
         .route("/v1/reaches/{reach}/reports", get(reports::range))
         .route("/v1/reaches/{reach}/reports/held", get(reports::held))
+        .route("/v1/reaches/{reach}/reports/late", get(reports::late))
         .route("/v1/reaches/{reach}/holds", get(upkeep::holds))
         .route("/v1/reaches/{reach}/history.csv", get(history::csv))
         .merge(if api.is_relay() { edr::routes() } else { Router::new() })

@@ -14,7 +14,7 @@ use super::Api;
 use super::answer::{Answer, Cache, Params, Reach, Refusal, Span, parse_number, parse_step};
 use super::in_parts;
 use super::outcomes::require_current;
-use crate::wire::{MAX_REPORT_EPOCHS_PER_ANSWER, OutcomeJson, VoucherJson};
+use crate::wire::{LateCursor, MAX_REPORT_EPOCHS_PER_ANSWER, OutcomeJson, VoucherJson};
 use crate::{Archive, Finding};
 
 /// A disk that stalls for longer is like one that fails: reports are then served from memory.
@@ -117,8 +117,6 @@ pub async fn range(
 #[derive(Deserialize)]
 pub struct Only {
     floods: Option<String>,
-    /// A relay tells a witness that it needs none before this epoch.
-    copied_before: Option<Epoch>,
 }
 
 /// The first epoch of each file of reports, so that a peer finds a year's floods with one question.
@@ -130,10 +128,20 @@ pub async fn held(
     if !archive.has_spare_reports() {
         api.require_relay()?;
     }
-    archive.note_reports_copied(only.copied_before.unwrap_or(0));
     let firsts = archive.report_files().into_iter().flat_map(|files| {
         let firsts = files.spans().into_iter().map(|it| *it.start());
         firsts.filter(|first| only.floods.is_none() || files.is(Finding::Flood, *first))
     });
     Ok(Cache::Never.on(Json(Vec::from_iter(firsts))))
+}
+
+/// A witness's log of the reports that stations have sent after an outage.
+pub async fn late(Reach(archive): Reach, Params(cursor): Params<LateCursor>) -> Answer {
+    if !archive.has_spare_reports() {
+        return Err(Refusal::not_found("only witnesses serve this"));
+    }
+    // Without its rosters it would leave reports out, and the relay would never ask for those again.
+    require_current(&archive)?;
+    let unreadable = |_| Refusal::unavailable("this server cannot read its reports");
+    Ok(Cache::Never.on(Json(archive.late_reports(cursor).map_err(unreadable)?)))
 }

@@ -53,7 +53,7 @@ pub async fn save_spare_reports(archives: &[Archive]) {
         sleep(EVERY.mul_f64(at as f64 / archives.len() as f64)).await;
         while archive.has_spare_reports() {
             sleep(EVERY).await;
-            let failure = aside(archive, |it| it.renew_spare_reports().err()).await.flatten();
+            let failure = aside(archive, |it| it.save_spare_reports().err()).await.flatten();
             if let (false, Some(error)) =
                 (std::mem::replace(&mut was_failing, failure.is_some()), failure)
             {

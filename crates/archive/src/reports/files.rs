@@ -15,10 +15,11 @@ use std::sync::Mutex;
 
 use basin_reading::{Epoch, NodeKey, Roster, Scale, Signature, SignedReport};
 
+use super::SPARE_REPORT_EPOCHS;
 use super::vouchers::Vouchers;
 use crate::blocks::write_at;
 use crate::durable::{self, PUBLIC_MODE};
-use crate::store::files::{at, list, path};
+use crate::store::files::{at, list, path, write_again};
 use crate::{StoreError, lock};
 
 /// An hour at the usual period. Old reports are deleted a file at a time.
@@ -58,6 +59,10 @@ pub struct ReportFiles {
     numbers: Mutex<BTreeSet<u64>>,
     /// Those that were written since their last sync.
     unsynced: Mutex<BTreeSet<u64>>,
+    /// Those whose sync has failed. The system may go on showing bytes of theirs that the disk lacks.
+    doubted: Mutex<BTreeSet<u64>>,
+    /// Those that an earlier run left, and that this one has not synced. The same may hold of them.
+    inherited: Mutex<BTreeSet<u64>>,
     pub(super) vouchers: Vouchers,
     writing: Mutex<()>,
 }
@@ -65,8 +70,11 @@ pub struct ReportFiles {
 impl ReportFiles {
     pub(super) fn open(dir: &Path, seats: usize) -> Result<Self, StoreError> {
         fs::create_dir_all(dir).map_err(at(dir))?;
+        let numbers = BTreeSet::from_iter(list(dir, REPORTS)?);
         Ok(Self {
-            numbers: BTreeSet::from_iter(list(dir, REPORTS)?).into(),
+            inherited: numbers.clone().into(),
+            numbers: numbers.into(),
+            doubted: Mutex::default(),
             unsynced: Mutex::default(),
             vouchers: Vouchers::new(dir),
             writing: Mutex::default(),
@@ -85,7 +93,34 @@ impl ReportFiles {
     }
 
     fn offset(&self, epoch: Epoch) -> u64 {
-        epoch % FILE_EPOCHS * (self.seats * ENTRY_BYTES) as u64
+        epoch % FILE_EPOCHS * self.epoch_bytes()
+    }
+
+    pub(super) fn epoch_bytes(&self) -> u64 {
+        (self.seats * ENTRY_BYTES) as u64
+    }
+
+    pub(super) fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    pub(super) fn has_file_of(&self, epoch: Epoch) -> bool {
+        lock(&self.numbers).contains(&(epoch / FILE_EPOCHS))
+    }
+
+    /// Whether this epoch's file is lacking, though it has one of a day later.
+    pub fn has_deleted(&self, epoch: Epoch) -> bool {
+        let later = epoch.saturating_add(SPARE_REPORT_EPOCHS) / FILE_EPOCHS;
+        !self.has_file_of(epoch) && lock(&self.numbers).last() >= Some(&later)
+    }
+
+    /// If an earlier run left this epoch's file, the next sync writes all of it again.
+    pub fn distrust_if_inherited(&self, epoch: Epoch) {
+        let (_writing, number) = (lock(&self.writing), epoch / FILE_EPOCHS);
+        if lock(&self.inherited).remove(&number) {
+            lock(&self.doubted).insert(number);
+            lock(&self.unsynced).insert(number);
+        }
     }
 
     /// An epoch's entries. Those that cannot be read stay zeros.
@@ -138,36 +173,46 @@ impl ReportFiles {
         lock(&self.unsynced).is_empty()
     }
 
-    /// Makes all that was written outlast a power cut.
+    /// Makes all that was written outlast a power cut. A file counts as doubted until its sync has succeeded.
     pub(super) fn sync(&self) -> Result<(), StoreError> {
         let (_writing, unsynced) = (lock(&self.writing), lock(&self.unsynced).clone());
         for number in unsynced {
             let path = path(&self.dir, number, REPORTS);
-            let synced = match File::open(&path) {
-                // Somebody has deleted it, which must not keep the later files from being synced.
-                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-                file => file.and_then(|it| it.sync_data()),
+            let is_sound =
+                !lock(&self.inherited).remove(&number) & lock(&self.doubted).insert(number);
+            let synced = match is_sound {
+                true => File::open(&path).and_then(|it| it.sync_data()),
+                false => write_again(&path),
             };
-            synced.and_then(|()| durable::sync_parent(&path)).map_err(at(&path))?;
+            match synced {
+                // Somebody has deleted it, which must not keep the later files from being synced.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                synced => synced.and_then(|()| durable::sync_parent(&path)).map_err(at(&path))?,
+            }
+            lock(&self.doubted).remove(&number);
             lock(&self.unsynced).remove(&number);
         }
         Ok(())
     }
 
     /// A relay serves no reading that it cannot write, so reports must not be what fills its disk.
-    fn require_room(&self) -> io::Result<()> {
+    pub(super) fn room_bytes(&self) -> io::Result<u64> {
         let disk = rustix::fs::statvfs(&self.dir)?;
         let reserve_bytes = RESERVE_BYTES.min(disk.f_blocks / 20 * disk.f_frsize);
-        if disk.f_bavail.saturating_mul(disk.f_frsize) < reserve_bytes {
-            return Err(io::Error::other("the disk is nearly full, and the rest is for readings"));
+        Ok(disk.f_bavail.saturating_mul(disk.f_frsize).saturating_sub(reserve_bytes))
+    }
+
+    pub(super) fn require_room(&self) -> io::Result<()> {
+        match self.room_bytes()? {
+            0 => Err(io::Error::other("the disk is nearly full, and the rest is for readings")),
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     /// Whether that is known of the file that holds this epoch.
     pub fn is(&self, finding: Finding, epoch: Epoch) -> bool {
         let path = |extension| path(&self.dir, epoch / FILE_EPOCHS, extension);
-        let full_bytes = FILE_EPOCHS * (self.seats * ENTRY_BYTES) as u64;
+        let full_bytes = FILE_EPOCHS * self.epoch_bytes();
         let is_full = || fs::metadata(path(REPORTS)).is_ok_and(|it| it.len() >= full_bytes);
         path(finding.extension()).exists() && (finding != Finding::Whole || is_full())
     }

@@ -1,8 +1,10 @@
 //! The stations' signed reports, which show how far a reading can be from the honest range.
 //!
-//! Those of the last few epochs are in memory. A relay also keeps them in files, and so does a witness for a day.
+//! Those of the last few epochs are in memory. A relay also keeps them in files, and so does a witness
+//! until the relays have signed for them.
 
 mod files;
+mod late;
 mod reported;
 mod scale;
 mod spare;
@@ -16,7 +18,7 @@ use basin_reading::{Epoch, Member, Outcome, Roster, Scale, SignedReport, SignedV
 use tokio::sync::watch;
 
 pub use self::files::{Finding, ReportFiles};
-pub use self::spare::{SPARE_REPORT_EPOCHS, UNCOPIED_REPORT_EPOCHS};
+pub use self::spare::SPARE_REPORT_EPOCHS;
 use crate::wire::{OutcomeJson, ReportEventJson, ReportJson, ReportsJson};
 use crate::{Archive, StoreError, lock};
 
@@ -28,8 +30,7 @@ pub(crate) struct Reports {
     recent: Mutex<BTreeMap<Epoch, Recent>>,
     files: OnceLock<(ReportFiles, Keeper)>,
     known_scale: scale::KnownScale,
-    /// At a witness: a relay has said that it has the reports before this epoch.
-    copied_before: Mutex<Epoch>,
+    late: late::LateLog,
     /// Apart from the archive's other changes, which wake every subscriber.
     arrivals: watch::Sender<()>,
     /// Counts the clients that have waited for a sync.

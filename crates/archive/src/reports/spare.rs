@@ -1,18 +1,20 @@
 //! A witness's spare copy of the reports and vouchers, for a time in which every relay is away.
 //!
-//! The server writes it on the side. Reports are not synced, since each of the witnesses has them.
+//! No other copy of a report may exist, so neither its age nor a full disk deletes it. Only the signed
+//! receipts of all relays do, and the witness asks for those itself. The server writes the files on the side.
+//! They are not synced, since each of the witnesses has them.
 
 use basin_reading::Epoch;
 
-use super::Keeper;
-use crate::{Archive, StoreError, lock, now_ms};
+use super::{Keeper, late};
+use crate::wire::Copied;
+use crate::{Archive, StoreError, now_ms};
 
-/// A day at the usual period, and 37 MB for 30 stations.
+/// So many epochs' reports stay though they are copied: a day at the usual period, and 37 MB for 30 stations.
 pub const SPARE_REPORT_EPOCHS: u64 = 17_280;
-/// Older ones wait so long for a relay to copy them, while there is room.
-pub const UNCOPIED_REPORT_EPOCHS: u64 = 30 * SPARE_REPORT_EPOCHS;
-/// That is so much, or half of a small disk: twice what counts as low, at least.
-const ROOM_BYTES: u64 = 10_000_000_000;
+const DAY_MS: u64 = 86_400_000;
+/// What an epoch's outcome and its share of a page take on the disk.
+const HISTORY_BYTES_PER_EPOCH: u64 = 100;
 
 impl Archive {
     /// A witness works on without them, if their directory cannot be opened.
@@ -28,40 +30,62 @@ impl Archive {
         self.report_files().is_some() && !self.is_a_relays()
     }
 
-    /// Anybody may say so, which costs no report of the last day, nor any that is still to come.
-    pub(crate) fn note_reports_copied(&self, before: Epoch) {
-        let mut copied_before = lock(&self.held_reports().copied_before);
-        *copied_before = before.min(self.open_epoch()).max(*copied_before);
+    pub(crate) fn save_spare_reports(&self) -> Result<(), StoreError> {
+        let late = self.report_files().map_or(Ok(()), |files| self.save_late_reports(files));
+        self.save_reports().and(late)
     }
 
-    /// Deletes the old ones first, which makes room on a full disk. Age counts from the newest outcome or
-    /// the clock, whichever is earlier.
-    pub(crate) fn renew_spare_reports(&self) -> Result<(), StoreError> {
-        let Some(files) = self.report_files() else { return Ok(()) };
+    /// Age counts from the newest outcome or the clock, whichever is earlier.
+    fn age_of(&self, epoch: Epoch) -> u64 {
         let now = self.newest(0..=Epoch::MAX).unwrap_or(0).min(self.schedule().epoch_at(now_ms()));
-        let has_room =
-            self.disk().is_some_and(|it| it.free_bytes > ROOM_BYTES.min(it.size_bytes / 2));
-        let first_kept = first_kept(now, *lock(&self.held_reports().copied_before), has_room);
-        let mut old = files.spans().into_iter().filter(|it| *it.end() < first_kept);
-        old.try_for_each(|it| files.delete(*it.start())).and(self.save_reports())
+        now.saturating_sub(epoch)
     }
-}
 
-fn first_kept(now: Epoch, copied_before: Epoch, has_room: bool) -> Epoch {
-    let most = if has_room { UNCOPIED_REPORT_EPOCHS } else { SPARE_REPORT_EPOCHS };
-    copied_before.clamp(now.saturating_sub(most), now.saturating_sub(SPARE_REPORT_EPOCHS))
-}
+    /// Whether this epoch's reports stay, whatever the relays have.
+    pub(super) fn is_spare(&self, epoch: Epoch) -> bool {
+        self.age_of(epoch) <= SPARE_REPORT_EPOCHS
+    }
 
-#[cfg(test)]
-mod tests {
-    use super::{SPARE_REPORT_EPOCHS as DAY, *};
+    fn age_of_the_oldest_reports(&self) -> u64 {
+        let oldest = self.report_files().and_then(|it| it.spans().into_iter().next());
+        oldest.map_or(0, |it| self.age_of(*it.end()))
+    }
 
-    #[test]
-    fn reports_stay_for_a_day_and_then_until_they_are_copied_if_there_is_room() {
-        for (copied, has_room, kept) in
-            [(0, true, 70), (90, true, 90), (100, true, 99), (0, false, 99)]
-        {
-            assert_eq!(first_kept(100 * DAY, copied * DAY, has_room), kept * DAY);
-        }
+    /// Whether reports have waited for their receipts for hours, so that a relay seems to be away.
+    pub fn has_piled_up_reports(&self) -> bool {
+        self.has_spare_reports() && self.age_of_the_oldest_reports() > SPARE_REPORT_EPOCHS * 9 / 8
+    }
+
+    /// The caller has verified that every relay has copied so much.
+    pub fn delete_copied_reports(&self, copied: Copied) -> Result<(), StoreError> {
+        let Some(files) = self.report_files() else { return Ok(()) };
+        let is_copied = |last: Epoch| last < copied.before_epoch && !self.is_spare(last);
+        let mut old = files.spans().into_iter().filter(|it| is_copied(*it.end()));
+        old.try_for_each(|it| files.delete(*it.start()))?;
+        late::delete_before(
+            files.dir(),
+            copied.before_late_file.min(now_ms().saturating_sub(DAY_MS)),
+        )
+    }
+
+    /// Whether a witness of these reaches would fill its disk within a week, if nothing changed. Reports
+    /// are no longer written once only the readings' reserve is left, so the disk is full for them then.
+    pub(crate) fn will_fill_the_disk<'a>(mut all: impl Iterator<Item = &'a Self> + Clone) -> bool {
+        let growth_bytes = |it: &Self| {
+            let (week, held) =
+                (7 * DAY_MS / it.schedule().period_ms, it.age_of_the_oldest_reports());
+            let more = if it.has_piled_up_reports() {
+                week
+            } else {
+                SPARE_REPORT_EPOCHS.saturating_sub(held)
+            };
+            let files = it.report_files().filter(|_| it.has_spare_reports())?;
+            Some(week * HISTORY_BYTES_PER_EPOCH + more * files.epoch_bytes())
+        };
+        let needed_bytes: u64 = all.clone().filter_map(growth_bytes).sum();
+        let room_bytes = all
+            .find(|it| it.has_spare_reports())
+            .and_then(|it| it.report_files()?.room_bytes().ok());
+        room_bytes.is_some_and(|it| it < needed_bytes)
     }
 }

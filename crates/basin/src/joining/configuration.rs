@@ -96,6 +96,7 @@ impl Options {
                 identity = "identity.key"
                 data_dir = "data"
                 charters = ["."]
+                relays = relays
             },
             Role::Relay => toml! {
                 data_dir = "data"

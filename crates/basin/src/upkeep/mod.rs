@@ -1,10 +1,11 @@
 //! A daemon's slow chores, in a thread beside it: changing to the next wire format, and deleting old
-//! history.
+//! history and reports.
 
 mod changeover;
 mod programs;
 mod pruning;
 mod readiness;
+mod receipts;
 
 use std::path::Path;
 use std::time::Duration;
@@ -26,12 +27,13 @@ pub fn start(role: Role, config: &Path) -> Result<Upkeep> {
     basin_node::ignore_hangups()?;
     let (programs, upkeep) = (Programs::of(config), Upkeep::default());
     block_on(programs.resume())?;
-    let shared = upkeep.clone();
+    let (shared, config) = (upkeep.clone(), config.to_owned());
     let chores = async move {
         let client = Client::new(REQUEST_TIMEOUT);
         tokio::select! {
             never = readiness::watch(&programs, &upkeep) => match never {},
             never = pruning::run(&client, &upkeep) => match never {},
+            never = receipts::run(&client, &upkeep, &config), if role == Role::Witness => match never {},
             () = changeover::wait(role, &client, &upkeep) => programs.change_to_next(),
         }
     };

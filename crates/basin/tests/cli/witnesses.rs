@@ -117,7 +117,7 @@ fn r4_every_leaver_of_a_page_destroys_its_identity_unless_another_reach_may_need
     assert!(!is_gone("w1") && !is_gone("w4"));
 }
 
-/// The newcomer is told to copy no history.
+/// The newcomer is told to copy history at a byte a second.
 #[test]
 fn r4_no_witness_is_removed_before_those_that_stay_hold_the_history() {
     let rig = Rig::signing(
@@ -132,6 +132,8 @@ fn r4_no_witness_is_removed_before_those_that_stay_hold_the_history() {
     rig.kill("w2");
     let (config, copying) = ("b/nodes/w2/config.toml", rig.read("b/nodes/w2/config.toml"));
     rig.write(config, &format!("backfill_bytes_per_s = 0\n{copying}"));
+    rig.refuses(&format!("witness {config}"), &["`backfill_bytes_per_s` is 0"]);
+    rig.write(config, &format!("backfill_bytes_per_s = 1\n{copying}"));
     rig.refuses("swap b --out w1 --in w2 --timeout-s 30", &["to hold the whole history"]);
 
     rig.ok("order remove-witness order --out w1 --charter b/charters/r01.toml --authority b/authority.key");

@@ -82,6 +82,10 @@ pub struct WitnessConfig {
     /// For each reach. If it is not given, the reaches share what the link and the cores can spare.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub backfill_bytes_per_s: Option<u64>,
+    /// The HTTP address of every relay that follows it. It deletes old reports only once all of them have
+    /// signed for those, and without any it deletes none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub relays: Vec<String>,
     pub identity: PathBuf,
     pub data_dir: PathBuf,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -149,6 +153,11 @@ impl WitnessConfig {
 
     fn check(&self) -> Result<()> {
         ensure!(!self.charters.is_empty(), "`charters` is empty");
+        ensure!(
+            self.backfill_bytes_per_s != Some(0),
+            "`backfill_bytes_per_s` is 0, but a witness must copy all history after a lost disk: delete the line"
+        );
+        self.relays.iter().try_for_each(|it| check_address("relays", it))?;
         check_node(Some(&self.peer), &self.http)
     }
 }

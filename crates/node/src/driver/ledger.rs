@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use basin_archive::{Archive, MissedRun};
 use basin_protocol::Ledger;
 use basin_protocol::machine::Damage;
-use basin_reading::{Epoch, Outcome, SignedPage};
+use basin_reading::{Epoch, NodeKey, Outcome, SignedPage};
 use bytes::Bytes;
 
 use crate::store::Write;
@@ -126,6 +126,10 @@ impl Ledger for Overlay<'_> {
     fn damage(&self) -> Damage {
         let (outcomes, before) = self.archive.damage();
         Damage { outcomes, before }
+    }
+
+    fn has_saved_late_reports(&self, station: &NodeKey) -> bool {
+        self.archive.has_saved_late_reports(station)
     }
 
     fn is_read_back(&self, generation: u64) -> bool {

@@ -3,6 +3,7 @@
 //! | File | Job |
 //! |---|---|
 //! | `reporting` | the report, and the station's words about the time (A1, A2, T3) |
+//! | `record` | the levels of an outage, which it sends afterwards (A9) |
 //! | `calm` | whether the next report may go without its repairs and spare nonces (A1) |
 //! | `checking` | whether a proposal, a rival or a page's record is genuine (A6, A7) |
 //! | `echoes` | the echo, and the wait of Δ after it (A6) |
@@ -18,6 +19,7 @@ mod checking;
 mod consent;
 mod echoes;
 mod old_decides;
+mod record;
 mod reporting;
 mod seen;
 #[cfg(test)]
@@ -34,6 +36,8 @@ use self::calls::PendingCall;
 use self::calm::Calm;
 use self::echoes::Echoes;
 use self::old_decides::OldDecides;
+pub use self::record::Entry;
+use self::record::Record;
 use self::seen::SeenReports;
 use crate::agreement::Instance;
 use crate::identity::Identity;
@@ -52,6 +56,9 @@ pub struct Station {
     pub reporter: Reporter,
     /// When to tell the witnesses that late reports have had their time (A2).
     waited_at_ms: Option<u64>,
+    pub record: Record,
+    /// When to read the gauge for the record, or to send some of that (A9).
+    record_at_ms: Option<u64>,
     calm: Calm,
     seen: SeenReports,
     key_points: basin_threshold::KeyPoints,
@@ -84,6 +91,8 @@ impl Station {
             epoch: 0,
             reporter: Reporter::new(saved, now),
             waited_at_ms: None,
+            record: Record::load(saved),
+            record_at_ms: None,
             calm: Calm::default(),
             seen: SeenReports::default(),
             key_points: Default::default(),
@@ -135,7 +144,7 @@ impl Station {
 
     pub fn wake_at_ms(&self, schedule: Schedule) -> u64 {
         let report_at_ms = self.reporter.wake_at_ms(schedule, self.epoch + 1);
-        let timers = [report_at_ms, self.waited_at_ms, self.echoes.wake_at_ms()];
+        let timers = [report_at_ms, self.waited_at_ms, self.record_at_ms, self.echoes.wake_at_ms()];
         timers.into_iter().flatten().fold(schedule.deadline_ms(self.epoch), u64::min)
     }
 
@@ -149,11 +158,13 @@ impl Station {
             self.epoch = epoch;
             self.waited_at_ms = Some(Instance::new(epoch, &view.known.rosters).waited_ms());
             self.close_epochs(view);
+            effects.extend(self.open_the_record(view));
             let save = self.signed_in_time.note_overdue(epoch, &view.known.log, view.ledger);
             effects.extend(save.map(Effect::Act));
         }
         self.seen.open(view);
         effects.extend(self.say_waited(view));
+        effects.extend(self.keep_the_record(view));
         effects.extend(self.prepare_next_epoch(view));
         effects
     }

@@ -4,6 +4,7 @@
 
 use basin_reading::{Epoch, NodeKey};
 
+use super::record::{Basis, Entry};
 use super::{Station, takes_part};
 use crate::agreement::{Begun, Instance, Report, Ticked};
 use crate::machine::Action;
@@ -61,13 +62,18 @@ impl Station {
 
     /// Reports however late, until the deadline. Each witness's copy has a nonce of its own, but after a
     /// calm epoch only the copies for those on duty do (A1).
-    pub fn on_sample(&mut self, view: View, epoch: Epoch, level_mm: i32) -> Vec<Effect> {
-        if !self.reporter.take_sample(standing(view, epoch)) {
-            return Vec::new();
-        }
+    pub fn on_sample(&mut self, view: View, epoch: Epoch, stage_mm: i32) -> Vec<Effect> {
         let roster = view.known.rosters.at(epoch);
-        let level_mm = view.known.rosters.calibrated_mm(&view.known.me, epoch, level_mm);
-        let Some(level_mm) = level_mm else { return Vec::new() };
+        let level_mm = view.known.rosters.calibrated_mm(&view.known.me, epoch, stage_mm);
+        if self.reporter.is_unreported(standing(view, epoch)) {
+            let (level_mm, basis) = (level_mm.unwrap_or(stage_mm), Basis::Unsigned { stage_mm });
+            return self.note(view, Entry { epoch, level_mm, basis });
+        }
+        let is_due = self.reporter.take_sample(standing(view, epoch))
+            && !self.record.has_signed(roster.schedule, epoch);
+        let Some(level_mm) = level_mm.filter(|_| is_due) else { return Vec::new() };
+        let noted =
+            self.note(view, Entry { epoch, level_mm, basis: Basis::Signed(roster.annex.scale) });
         let report = Report::new(roster, epoch, level_mm, &self.identity);
         let save = self.reporter.save_epoch(epoch, view.now).map(Effect::Act);
         let (instance, is_calm) =
@@ -81,7 +87,40 @@ impl Station {
             let copy = Message::ToWitness(ToWitness::Report { epoch, report, offers });
             Effect::SendOn(lane, vec![witness], copy)
         });
-        save.into_iter().chain(copies).collect()
+        noted.into_iter().chain(save).chain(copies).collect()
+    }
+
+    fn note(&mut self, view: View, entry: Entry) -> Vec<Effect> {
+        self.record.note(view, entry).into_iter().map(Effect::Act).collect()
+    }
+
+    /// An epoch has begun. The record's work waits for its middle, when a healthy one is long signed (A9).
+    pub(super) fn open_the_record(&mut self, view: View) -> Vec<Effect> {
+        let (schedule, saves) =
+            (view.known.rosters.schedule(), self.record.keep_unless_signed(view));
+        let has_work =
+            !self.record.is_empty() || self.reporter.is_unreported(standing(view, self.epoch));
+        self.record_at_ms = has_work.then(|| schedule.tick_ms(self.epoch) + schedule.period_ms / 2);
+        saves.into_iter().map(Effect::Act).collect()
+    }
+
+    /// It reads the gauge if it still may not report. It sends only while outcomes bear its clock out (A9).
+    pub(super) fn keep_the_record(&mut self, view: View) -> Vec<Effect> {
+        if self.record_at_ms.take_if(|at_ms| *at_ms <= view.now.unix_ms).is_none() {
+            return Vec::new();
+        }
+        let at @ Standing { epoch, .. } = standing(view, self.epoch);
+        if self.reporter.is_unreported(at) {
+            let held_ms = view.known.rosters.schedule().period_ms / 2;
+            let is_needed = view.ledger.signed_mm(epoch).is_none();
+            let sample = Effect::Act(Action::SampleForTheRecord { epoch, held_ms });
+            return Vec::from_iter(is_needed.then_some(sample));
+        }
+        let newest = view.ledger.newest(0..=Epoch::MAX);
+        match at.is_reminded && newest.is_some_and(|it| it.abs_diff(epoch) <= 1) {
+            true => self.record.send(view, &self.identity, self.reporter.last_forgotten(at)),
+            false => Vec::new(),
+        }
     }
 
     /// Δ before the last call, a member without the epoch's outcome says that it has waited (A2).

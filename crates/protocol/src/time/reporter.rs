@@ -51,6 +51,8 @@ struct Hold {
 pub struct Reporter {
     /// The last epoch that the gauge was asked about, and whether its answer has been posted.
     sampled: (Epoch, bool),
+    /// The first since it started.
+    first_sampled: Option<Epoch>,
     hold: Hold,
     /// A1: the last epoch that it may have reported before it started, on a clock that may have been ahead.
     reported_ahead: Option<Epoch>,
@@ -98,6 +100,28 @@ impl Reporter {
             || may_have_started_in(at.time, at.epoch)
     }
 
+    /// A9: whether it is a member that has surely made no report of this epoch, and has begun none.
+    pub fn is_unreported(&self, at: Standing) -> bool {
+        let is_after_its_past = self.first_sampled.is_some() || self.last_on_its_disk() < at.epoch;
+        at.takes_part
+            && self.sampled.0 < at.epoch
+            && is_after_its_past
+            && !self.may_have_reported(at)
+    }
+
+    fn last_on_its_disk(&self) -> Epoch {
+        let lasts = self.reserved_before.into_iter().chain([self.reported_ahead]);
+        lasts.flatten().max().unwrap_or(0)
+    }
+
+    /// A9: the last epoch that it may have reported on a disk that it has lost, by its mark or the witnesses.
+    pub fn last_forgotten(&self, at: Standing) -> Epoch {
+        let forgotten =
+            self.last_on_its_disk().saturating_add(1)..self.first_sampled.unwrap_or(Epoch::MAX);
+        let shown = self.reports_shown.values().copied().filter(|it| forgotten.contains(it));
+        shown.chain(at.forgotten_report).max().unwrap_or(0)
+    }
+
     /// A1: this witness has given back a genuine report of the station's own.
     pub fn on_own_report(&mut self, from: NodeKey, epoch: Epoch) {
         self.reports_shown.insert(from, epoch);
@@ -141,6 +165,7 @@ impl Reporter {
             return Some(Due::Ask);
         }
         self.sampled = (epoch, false);
+        self.first_sampled.get_or_insert(epoch);
         let held_ms = now_ms.min(hold.until_ms).saturating_sub(hold.since_ms);
         Some(Due::Sample { held_ms: if has_asked { held_ms } else { 0 } })
     }

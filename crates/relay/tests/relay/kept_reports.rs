@@ -6,14 +6,16 @@ use std::path::PathBuf;
 
 use basin_archive::{Finding, Keyed, ReportFiles};
 use basin_protocol::roster::Change;
-use basin_reading::{Epoch, Member, Schedule};
+use basin_reading::{Epoch, Member, Nonce, Schedule};
+use basin_relay::receipts::Question;
+use basin_relay::wire::ReceiptJson;
 use basin_relay::{Relay, ReportRetention};
 use basin_residents::Place;
 use futures_util::future::join_all;
 
 use crate::catching_up::status_at;
 use crate::reports::{doubtful, keeper, reports, served, until_holding};
-use crate::rig::{Group, Node, REACH, Rig, eventually, identity};
+use crate::rig::{Group, Node, REACH, Rig, client, eventually, identity};
 
 const DAY: u64 = 1440;
 
@@ -286,15 +288,25 @@ async fn reports_and_vouchers_outlast_the_absence_of_every_relay() {
     witness.publish_reports(now, &doubtful(&rig, now));
     eventually("it has looked for old ones", async || is_saved(now)).await;
     let relay = rig.relay();
-    // A witness whose disk is short of room keeps only a day's.
-    if witness.disk().is_some_and(|it| it.free_bytes > (it.size_bytes / 4 * 3).min(20 << 30)) {
-        until_holding(&relay, too_old, 27).await;
-    } else {
-        let why = "this disk is too full to keep reports for over a day";
-        assert!(std::env::var_os("CI").is_none(), "{why}");
-        eprintln!("NOT CHECKED: {why}");
-    }
-    eventually("it deletes the old ones", async || !is_saved(too_old)).await;
+    until_holding(&relay, too_old, 27).await;
+    let question =
+        Question { witness: rig.witnesses[0].member.name.clone(), nonce: Nonce([7; 32]) };
+    let receipt = async || -> ReceiptJson {
+        client().get_json(&relay.http, &question.path(witness.reach())).await.unwrap()
+    };
+    eventually("it signs for them", async || receipt().await.copied.before_epoch > too_old).await;
+    let (receipt, charter) = (receipt().await, rig.rosters.charter().scope);
+    assert!(question.is_answered_by(charter, &receipt));
+    assert!(
+        !Question { nonce: Nonce([8; 32]), ..question.clone() }.is_answered_by(charter, &receipt)
+    );
+    let claim = format!("/v1/reaches/r07/reports/held?copied_before={now}");
+    client().get(&rig.witnesses[0].member.http, &claim).await.unwrap();
+    witness.publish_reports(now + 720, &doubtful(&rig, now + 720));
+    eventually("it has saved again", async || is_saved(now + 720)).await;
+    assert!(is_saved(too_old));
+    witness.delete_copied_reports(receipt.copied).unwrap();
+    assert!(!is_saved(too_old) && is_saved(epoch));
     until_holding(&relay, epoch, 27).await;
     assert_eq!(relay.archive.voucher_at(epoch), Some(old_voucher));
 }

@@ -1,0 +1,119 @@
+//! The reports that stations send a witness after an outage (A9).
+//!
+//! They may be of any epoch of the last weeks, and a relay asks for each epoch's reports only once. So the
+//! witness also appends them to a log, which each relay reads from where it has stopped. A station forgets
+//! its reports once they are in that log, so the log is synced.
+
+use std::path::Path;
+use std::sync::Mutex;
+
+use basin_reading::{Epoch, NodeKey, Signature, SignedReport};
+
+use super::ReportFiles;
+use crate::store::files::{at, list, path};
+use crate::store::lines;
+use crate::wire::{LateCursor, LateReportsJson, ReportEventJson, ReportJson};
+use crate::{Archive, StoreError, durable, lock, now_ms};
+
+const EXTENSION: &str = ".late";
+/// So that a file fits one answer.
+const FILE_REPORTS: usize = 1000;
+
+type Line = (NodeKey, i32, Signature);
+
+#[derive(Default)]
+pub(super) struct LateLog {
+    /// At most one message of each station, since the witness takes no other meanwhile.
+    unsaved: Mutex<Vec<(Epoch, SignedReport)>>,
+    /// The file that it appends to, and how many reports that has. No file is appended to after a restart
+    /// or a failed sync, since its end may not be on the disk.
+    open: Mutex<Option<(u64, usize)>>,
+}
+
+impl LateLog {
+    fn append(&self, dir: &Path, reports: &[(Epoch, SignedReport)]) -> Result<(), StoreError> {
+        let mut open = lock(&self.open);
+        let has_room = |(number, count): &(u64, usize)| {
+            count + reports.len() <= FILE_REPORTS && path(dir, *number, EXTENSION).exists()
+        };
+        // A file's number is the time of its making, unless the clock has gone back.
+        let (number, count) = match open.take().filter(has_room) {
+            Some(open) => open,
+            None => (list(dir, EXTENSION)?.last().map_or(0, |it| it + 1).max(now_ms()), 0),
+        };
+        let line =
+            |(epoch, it): &(Epoch, SignedReport)| (*epoch, (it.station, it.level_mm, it.signature));
+        let path = path(dir, number, EXTENSION);
+        lines::append(&path, &Vec::from_iter(reports.iter().map(line))).map_err(at(&path))?;
+        *open = Some((number, count + reports.len()));
+        Ok(())
+    }
+}
+
+impl Archive {
+    /// The server saves these verified reports within a second or so.
+    pub fn take_late_reports(&self, reports: Vec<(Epoch, SignedReport)>) {
+        lock(&self.held_reports().late.unsaved).extend(reports);
+    }
+
+    pub fn has_saved_late_reports(&self, station: &NodeKey) -> bool {
+        lock(&self.held_reports().late.unsaved).iter().all(|(_, it)| it.station != *station)
+    }
+
+    pub(super) fn save_late_reports(&self, files: &ReportFiles) -> Result<(), StoreError> {
+        let log = &self.held_reports().late;
+        let reports = Vec::from_iter(lock(&log.unsaved).iter().copied().take(FILE_REPORTS));
+        if reports.is_empty() {
+            return Ok(());
+        }
+        files.require_room().map_err(at(files.dir()))?;
+        log.append(files.dir(), &reports)?;
+        lock(&log.unsaved).drain(..reports.len());
+        // The first report of a station stays, and a liar must not make a file for every past hour.
+        let is_news = |(epoch, report): &&(Epoch, SignedReport)| {
+            (files.has_file_of(*epoch) || self.is_spare(*epoch))
+                && self.reports(*epoch).iter().all(|it| it.station != report.station)
+        };
+        reports
+            .iter()
+            .filter(is_news)
+            .try_for_each(|(epoch, it)| self.record_reports(*epoch, &[*it]))
+    }
+
+    /// The reports after the cursor, up to the end of one file. A cursor whose file is gone, as after a lost
+    /// disk, counts from the start of the log.
+    pub(crate) fn late_reports(&self, cursor: LateCursor) -> Result<LateReportsJson, StoreError> {
+        let generation = self.roster_at(Epoch::MAX).map_or(0, |it| it.generation);
+        let mut answer = LateReportsJson { generation, next: cursor, reports: Vec::new() };
+        let Some(dir) = self.report_files().map(ReportFiles::dir) else { return Ok(answer) };
+        let numbers = list(dir, EXTENSION)?;
+        let first = numbers.iter().position(|it| *it == cursor.file).unwrap_or(0);
+        for &file in &numbers[first..] {
+            let path = path(dir, file, EXTENSION);
+            let lines = lines::read::<Line>(&path, |_| true).map_err(at(&path))?;
+            let skipped = if file == cursor.file { cursor.skip } else { 0 };
+            answer.next = LateCursor { file, skip: lines.len() };
+            let named = |(epoch, (station, level_mm, signature)): (Epoch, Line)| {
+                let roster = self.roster_at(epoch)?;
+                let member = roster.stations.iter().find(|it| it.key == station)?;
+                let report = SignedReport { station, level_mm, signature };
+                Some(ReportEventJson {
+                    epoch,
+                    report: ReportJson::new(member, &report, roster.annex.scale),
+                })
+            };
+            answer.reports.extend(lines.into_iter().skip(skipped).filter_map(named));
+            if !answer.reports.is_empty() {
+                break;
+            }
+        }
+        Ok(answer)
+    }
+}
+
+/// Deletes the log's files whose numbers are lower.
+pub(super) fn delete_before(dir: &Path, number: u64) -> Result<(), StoreError> {
+    let old = list(dir, EXTENSION)?.into_iter().filter(|it| *it < number);
+    let mut paths = old.map(|it| path(dir, it, EXTENSION));
+    paths.try_for_each(|path| durable::remove_if_present(&path).map_err(at(&path)))
+}

@@ -1,0 +1,86 @@
+//! A witness deletes old reports only as far as every relay in its `relays` has signed for them.
+//!
+//! It pins each relay's key from that relay's first receipt, so that nobody has to carry keys about. A relay
+//! that is away, or that has another key, therefore makes the witness keep its reports, and never lose them.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use basin_node::config::{WitnessConfig, read_toml, write_toml};
+use basin_node::{OpenReach, Upkeep};
+use basin_reading::Nonce;
+use basin_relay::client::Client;
+use basin_relay::receipts::Question;
+use basin_relay::wire::text::Text;
+use basin_relay::wire::{Copied, ReceiptJson};
+use futures_util::future::join_all;
+use tokio::time::sleep;
+use tracing::warn;
+
+use super::shortest_period;
+
+/// The pause between two rounds doubles from the first to the longest, in periods.
+const LONGEST_PAUSE_PERIODS: u32 = 120;
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+
+/// The configuration is read for each round, so a change of `relays` needs no restart.
+pub async fn run(client: &Client, upkeep: &Upkeep, config_path: &Path) -> Infallible {
+    let mut pause = FIRST_PAUSE;
+    loop {
+        sleep(pause).await;
+        pause = (LONGEST_PAUSE_PERIODS * shortest_period(upkeep)).min(2 * pause);
+        let Ok(config) = WitnessConfig::load(config_path) else { continue };
+        for reach in upkeep.reaches() {
+            let failure = delete_copied(client, &config, &reach).await.err();
+            let is_piling_up = reach.archive.has_piled_up_reports();
+            if is_piling_up {
+                let why =
+                    failure.map_or("a relay has yet to copy them".into(), |it| format!("{it:#}"));
+                warn!(reach = %reach.archive.reach(), "old reports are kept for now: {why}");
+            }
+            let warning =
+                "old reports pile up here, for want of every relay's receipt: the log says why";
+            let warnings = Vec::from_iter(is_piling_up.then(|| warning.into()));
+            reach.archive.set_process_warnings("receipts", warnings);
+        }
+    }
+}
+
+/// It asks though nothing is old yet, so that it learns the relays' keys at its first start.
+async fn delete_copied(client: &Client, config: &WitnessConfig, reach: &OpenReach) -> Result<()> {
+    let (archive, charter) = (reach.archive.clone(), reach.rosters().charter().scope);
+    let question = Question { witness: config.name.clone(), nonce: Nonce(rand::random()) };
+    let path = question.path(archive.reach());
+    let receipts = join_all(config.relays.iter().map(|it| client.get_json(it, &path))).await;
+    let check = |(relay, receipt): (&String, Result<ReceiptJson, _>)| {
+        let receipt = receipt.with_context(|| format!("the relay {relay} gives no receipt"))?;
+        ensure!(question.is_answered_by(charter, &receipt), "the receipt of {relay} is FORGED");
+        require_pinned_key(&pins_path(config), relay, &receipt).map(|()| receipt.copied)
+    };
+    let checked = Vec::from_iter(config.relays.iter().zip(receipts).map(check));
+    let copied =
+        checked.into_iter().collect::<Result<Vec<_>>>()?.into_iter().reduce(Copied::in_common);
+    let copied = copied.context("its configuration has no `relays`: list every relay there")?;
+    Ok(tokio::task::spawn_blocking(move || archive.delete_copied_reports(copied)).await??)
+}
+
+fn pins_path(config: &WitnessConfig) -> PathBuf {
+    config.identity.with_extension("relay-keys")
+}
+
+fn require_pinned_key(path: &Path, relay: &str, receipt: &ReceiptJson) -> Result<()> {
+    let mut pins: BTreeMap<String, String> =
+        if path.try_exists()? { read_toml(path)? } else { BTreeMap::new() };
+    let Some(pinned) = pins.insert(relay.into(), receipt.relay.to_text()) else {
+        return write_toml(path, &pins);
+    };
+    ensure!(
+        pinned == pins[relay],
+        "the relay {relay} signs with another key than before. If it has been installed anew, delete its line in {}",
+        path.display()
+    );
+    Ok(())
+}

@@ -1,0 +1,79 @@
+//! A witness takes the reports that a station has kept through an outage (A9).
+//!
+//! They change no outcome, and go only to the archive. A station forgets them on the witnesses' answers, so
+//! a witness answers only once they are on its disk. A liar can give it no more than an honest station
+//! could: one short message an epoch, and no epoch twice.
+
+use std::collections::BTreeMap;
+
+use basin_reading::{Epoch, NodeKey, SignedReport};
+
+use super::{Node, Turn};
+use crate::agreement::Report;
+use crate::machine::Action;
+use crate::offence::{Offence, require};
+use crate::statement::Statement;
+use crate::wire::{LateReports, Message};
+
+/// Older reports are answered and dropped, which bounds what liars can make a witness store.
+const MAX_AGE_MS: u64 = 60 * 86_400_000;
+
+/// What a witness has had from each station since it started.
+pub type Senders = BTreeMap<NodeKey, Sender>;
+
+#[derive(Default)]
+pub struct Sender {
+    heard_in: Epoch,
+    newest_taken: Epoch,
+    /// The last epoch of the message that awaits its answer.
+    unanswered: Option<Epoch>,
+}
+
+impl Node {
+    pub(super) fn on_late_reports(
+        &mut self,
+        turn: &mut Turn,
+        from: NodeKey,
+        late: &LateReports,
+    ) -> Result<(), Offence> {
+        let (rosters, open) = (&self.known.rosters, turn.view(&self.known).epoch());
+        require(
+            self.witness.is_some() && late.is_well_formed(rosters.schedule()),
+            Offence::Malformed,
+        )?;
+        let last = late.reports.last().map_or(0, |(epoch, _)| *epoch);
+        let sender = self.late_senders.entry(from).or_default();
+        let can_judge = late.generation <= rosters.newest().generation && last < open;
+        let Some(founding) = self.known.log.state().founding.filter(|_| can_judge) else {
+            return Ok(());
+        };
+        if sender.heard_in == open || !turn.ledger.has_saved_late_reports(&from) {
+            return Ok(());
+        }
+        sender.heard_in = open;
+        let oldest = rosters.schedule().epoch_at(self.now_ms.saturating_sub(MAX_AGE_MS));
+        let first = oldest.max(founding.first_epoch).max(sender.newest_taken + 1);
+        let mut news = Vec::new();
+        for &(epoch, report @ Report { level_mm, scale, signature }) in &late.reports {
+            let roster = rosters.at(epoch);
+            if first <= epoch && scale == roster.annex.scale && roster.station_seat(&from).is_some()
+            {
+                report.measured(epoch).check(roster.charter_scope, &from, &signature)?;
+                news.push((epoch, SignedReport { station: from, level_mm, signature }));
+            }
+        }
+        (sender.newest_taken, sender.unanswered) = (last.max(sender.newest_taken), Some(last));
+        turn.actions.extend((!news.is_empty()).then_some(Action::LateReports(news)));
+        Ok(())
+    }
+
+    pub(super) fn answer_late_reports(&mut self, turn: &mut Turn) {
+        self.late_senders.retain(|station, _| self.known.peers.contains_key(station));
+        for (station, sender) in &mut self.late_senders {
+            let is_saved = |_: &mut Epoch| turn.ledger.has_saved_late_reports(station);
+            if let Some(last) = sender.unanswered.take_if(is_saved) {
+                turn.send(vec![*station], &Message::LateReportsSaved(last));
+            }
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! A station's record of the epochs that got no reading, which it sends once it is in touch again (A9).
+//!
+//! A station that is cut off cannot tell whether its clock is right, so it signs nothing then (T3). It
+//! saves its gauge's first and highest level of each minute, and signs them only when it sends them.
+//!
+//! Two different reports of one epoch would convict it. So an entry's level and scale are saved before its
+//! report leaves and never change afterwards, and a live report takes the place of an unsigned entry.
+
+use std::collections::BTreeMap;
+
+use basin_reading::{Epoch, NodeKey, Scale, Schedule};
+use serde::{Deserialize, Serialize};
+
+use crate::agreement::Report;
+use crate::identity::Identity;
+use crate::machine::{Action, Label, Saved};
+use crate::statement::{load, put};
+use crate::view::{Effect, View};
+use crate::wire::{LateReports, Message};
+
+/// A live report waits for every value whose label begins with `reported-` (D1).
+const PREFIX: &str = "reported-hour-";
+/// Thirty days, and time to send them. They take 1.6 MB. Hours are counted, so no clock can erase one.
+const KEPT_HOURS: usize = 45 * 24;
+/// Reports that too few witnesses have saved are sent again after so many epochs.
+const RESEND_EPOCHS: u64 = 6;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub epoch: Epoch,
+    /// While it is unsigned, by the table that the station knew at the time.
+    pub level_mm: i32,
+    pub basis: Basis,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Basis {
+    /// What the gauge gave. The station may have missed a calibration, so the table is applied again later.
+    Unsigned { stage_mm: i32 },
+    /// A report of this level may exist, and no other may be made.
+    Signed(Scale),
+}
+
+impl Entry {
+    fn is_signed(&self) -> bool {
+        matches!(self.basis, Basis::Signed(_))
+    }
+}
+
+/// The reports that are on their way.
+struct Sent {
+    last: Epoch,
+    sent_in: Epoch,
+    saved_by: Vec<NodeKey>,
+}
+
+#[derive(Default)]
+pub struct Record {
+    /// Each hour's entries in order, by the number that its label has.
+    hours: BTreeMap<Epoch, Vec<Entry>>,
+    /// The newest sample, until it is known whether its epoch has a reading.
+    pending: Option<Entry>,
+    sent: Option<Sent>,
+}
+
+impl Record {
+    pub fn load(saved: &Saved) -> Self {
+        Self { hours: load(saved, PREFIX).collect(), ..Self::default() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.hours.is_empty()
+    }
+
+    /// Whether a report of this epoch may exist already. That takes a clock that has gone back.
+    pub fn has_signed(&self, schedule: Schedule, epoch: Epoch) -> bool {
+        let hour = self.hours.get(&hour_of(schedule, epoch));
+        hour.into_iter().flatten().any(|it| it.epoch == epoch && it.is_signed())
+    }
+
+    /// Takes the open epoch's sample. In an outage it is saved at once, and otherwise it costs no write.
+    pub fn note(&mut self, view: View, entry: Entry) -> Vec<Action> {
+        let hour = hour_of(view.known.rosters.schedule(), entry.epoch);
+        let mut saves = Vec::from_iter(self.retain(hour, |it| it.epoch != entry.epoch));
+        self.pending = Some(entry);
+        if !entry.is_signed() && view.ledger.outcome(entry.epoch.saturating_sub(1)).is_none() {
+            saves.extend(self.keep_unless_signed(view));
+        }
+        saves
+    }
+
+    /// Due as each epoch begins. Without a reading, the station cannot know that its report has arrived.
+    pub fn keep_unless_signed(&mut self, view: View) -> Vec<Action> {
+        let schedule = view.known.rosters.schedule();
+        let newest = self.hours.values().flatten().next_back().map(|it| it.epoch);
+        let is_needed =
+            |it: &Entry| view.ledger.signed_mm(it.epoch).is_none() && newest < Some(it.epoch);
+        let Some(entry) = self.pending.take().filter(is_needed) else { return Vec::new() };
+        let hour = hour_of(schedule, entry.epoch);
+        let entries = self.hours.entry(hour).or_default();
+        let minute = |it: &Entry| LateReports::minute_of(schedule, it.epoch);
+        let earlier =
+            Vec::from_iter(entries.iter().rev().take_while(|it| minute(it) == minute(&entry)));
+        if earlier.iter().any(|it| it.level_mm >= entry.level_mm) {
+            return Vec::new();
+        }
+        if earlier.len() >= LateReports::MAX_PER_MINUTE {
+            entries.pop();
+        }
+        entries.push(entry);
+        let oldest = self.hours.keys().next().copied().filter(|_| self.hours.len() > KEPT_HOURS);
+        let erasure = oldest.and_then(|it| self.retain(it, |_| false));
+        [self.save(hour)].into_iter().chain(erasure).collect()
+    }
+
+    /// Due once an epoch while the station is in touch. It may have reported the epochs up to `doubted`
+    /// on a disk that it has lost, so their unsigned entries are dropped.
+    pub fn send(&mut self, view: View, identity: &Identity, doubted: Epoch) -> Vec<Effect> {
+        let (rosters, open) = (&view.known.rosters, view.epoch());
+        let roster = rosters.at(open);
+        let is_saved = |sent: &mut Sent| {
+            let savers = roster.witnesses.iter().filter(|it| sent.saved_by.contains(&it.key));
+            savers.count() >= roster.witness_quorum().settling()
+        };
+        let saved = self.sent.take_if(is_saved).map_or(0, |it| it.last);
+        if self.sent.as_ref().is_some_and(|it| open.abs_diff(it.sent_in) < RESEND_EPOCHS) {
+            return Vec::new();
+        }
+        // An entry from the future was dated by a clock that has been set right since.
+        let stays = |it: &Entry| {
+            saved < it.epoch && it.epoch <= open && (it.is_signed() || doubted < it.epoch)
+        };
+        let changed = self.hours.iter().filter(|(_, entries)| !entries.iter().all(stays));
+        let changed = Vec::from_iter(changed.map(|(hour, _)| *hour));
+        let mut saves = Vec::from_iter(changed.into_iter().filter_map(|it| self.retain(it, stays)));
+        let (save, reports) = self.sign_the_oldest(view, identity);
+        saves.extend(save);
+        let send = reports.last().map(|(last, _)| *last).map(|last| {
+            let earlier = self.sent.take().filter(|it| it.last == last);
+            let saved_by = earlier.map(|it| it.saved_by).unwrap_or_default();
+            let mut to = roster.witness_keys();
+            to.retain(|it| !saved_by.contains(it));
+            self.sent = Some(Sent { last, sent_in: open, saved_by });
+            let generation = roster.generation;
+            Effect::Send(to, Message::LateReports(LateReports { generation, reports }))
+        });
+        saves.into_iter().map(Effect::Act).chain(send).collect()
+    }
+
+    /// As many as fit one message. An entry whose level is not on its epoch's scale is dropped.
+    fn sign_the_oldest(
+        &mut self,
+        view: View,
+        identity: &Identity,
+    ) -> (Option<Action>, Vec<(Epoch, Report)>) {
+        let Some((&hour, entries)) = self.hours.iter_mut().next() else {
+            return (None, Vec::new());
+        };
+        let (rosters, before, mut reports) = (&view.known.rosters, entries.clone(), Vec::new());
+        // A message that is sent again has the same reports, so that the witnesses' answers add up.
+        let last = self.sent.as_ref().map(|it| it.last).filter(|it| before[0].epoch <= *it);
+        let last = last.unwrap_or(view.epoch().saturating_sub(2));
+        entries.retain_mut(|entry| {
+            if entry.epoch > last || reports.len() == LateReports::MAX_REPORTS {
+                return true;
+            }
+            let roster = rosters.at(entry.epoch);
+            let level_mm = match entry.basis {
+                Basis::Signed(scale) => (scale == roster.annex.scale).then_some(entry.level_mm),
+                Basis::Unsigned { stage_mm } => {
+                    rosters.calibrated_mm(&view.known.me, entry.epoch, stage_mm)
+                }
+            };
+            let Some(level_mm) = level_mm else { return false };
+            (entry.level_mm, entry.basis) = (level_mm, Basis::Signed(roster.annex.scale));
+            reports.push((entry.epoch, Report::new(roster, entry.epoch, level_mm, identity)));
+            true
+        });
+        ((*entries != before).then(|| self.save(hour)), reports)
+    }
+
+    /// This witness has saved the message that ends with this epoch.
+    pub fn on_saved(&mut self, witness: NodeKey, last: Epoch) {
+        let is_news = |it: &&mut Sent| it.last == last && !it.saved_by.contains(&witness);
+        self.sent.iter_mut().filter(is_news).for_each(|it| it.saved_by.push(witness));
+    }
+
+    fn retain(&mut self, hour: Epoch, stays: impl Fn(&Entry) -> bool) -> Option<Action> {
+        self.hours.get_mut(&hour).filter(|it| !it.iter().all(&stays))?.retain(stays);
+        Some(self.save(hour))
+    }
+
+    fn save(&mut self, hour: Epoch) -> Action {
+        let label = Label(format!("{PREFIX}{hour}"));
+        match self.hours.get(&hour).filter(|it| !it.is_empty()) {
+            Some(entries) => put(label, &(hour, entries)),
+            None => {
+                self.hours.remove(&hour);
+                Action::Erase(label)
+            }
+        }
+    }
+}
+
+fn hour_of(schedule: Schedule, epoch: Epoch) -> u64 {
+    LateReports::minute_of(schedule, epoch) / 60
+}
