@@ -5,7 +5,6 @@ import csv
 import io
 import json
 import re
-import subprocess
 import time
 from dataclasses import dataclass
 from pathlib import Path
@@ -17,7 +16,7 @@ from playwright.sync_api import expect, sync_playwright
 from support.basin import SmallBasin, small_basin
 from support.gauge import Gauge, tcp_gauge
 from support.link import BAD_GATEWAY, CUT, STALLED, UP, Link
-from support.system import PATIENCE_S, ROOT, get, program, wait_for
+from support.system import PATIENCE_S, ROOT, get, lack, program, wait_for
 
 WEB = ROOT / "web"
 REACHES = 7
@@ -35,7 +34,8 @@ expect.set_options(timeout=PATIENCE_S * 1000)
 
 @pytest.fixture(scope="module")
 def node_modules() -> Path:
-    subprocess.run([program("npm"), "ci", "--silent", "--no-audit"], cwd=WEB, check=True)
+    if not (WEB / "node_modules").exists():
+        lack("the page's packages: run `npm ci --prefix web`")
     return WEB / "node_modules"
 
 

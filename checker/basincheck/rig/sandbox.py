@@ -5,16 +5,13 @@ ends all its processes when it ends. Where they cannot be had, it borrows a bloc
 """
 
 import contextlib
-import fcntl
 import functools
 import os
 import shutil
 import socket
 import subprocess
 import sys
-import tempfile
 from collections.abc import Iterator
-from pathlib import Path
 
 MARKER = "BASINCHECK_SANDBOX"
 BORROWED_PORTS = range(13_000, 32_000)
@@ -61,15 +58,17 @@ def _search_path() -> str:
 
 @contextlib.contextmanager
 def port_block() -> Iterator[int]:
-    """The first of enough free ports for a full basin, kept from other runs by a file lock."""
+    """The first of enough free ports for a full basin.
+
+    An abstract socket claims them, because its name belongs to the same network as the ports.
+    """
     if is_inside():
         yield BORROWED_PORTS.start
         return
     for base in BORROWED_PORTS[:-BLOCK_PORTS:BLOCK_PORTS]:
-        name = f"basincheck-{os.geteuid()}-ports-{base}.lock"
-        with open(Path(tempfile.gettempdir(), name), "w") as lock:
+        with socket.socket(socket.AF_UNIX) as claim:
             try:
-                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                claim.bind(f"\0basincheck-ports-{base}")
                 _probe(range(base, base + BLOCK_PORTS))
             except OSError:
                 continue
