@@ -18,6 +18,7 @@
 
 mod carrier;
 mod deposit;
+mod endorsing;
 mod holder;
 mod parts;
 mod pieces;

@@ -126,7 +126,7 @@ mod tests {
         let (spread, posts) = Spread::new(1, 0, 0, vec![part; 4]);
         let (rosters, log) = (&reach.known.rosters, &mut reach.known.log);
         let head = Post::Head(Box::new(log.head().unwrap().clone()));
-        *log = Log::new(station(0).key(), false, None, &Default::default(), 0);
+        *log = Log::new(station(0).key(), false, log.key(), &Default::default(), 0);
         log.post(0, rosters, head);
         log.set_peers(rosters, (0..4).map(|it| (witness(it).key(), true)).collect());
         for (post, keeper) in posts.into_iter().zip(0..) {

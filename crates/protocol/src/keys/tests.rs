@@ -343,7 +343,7 @@ fn k5_a_quorum_of_parts_refills_an_emptied_disk_and_fewer_do_not() {
         reach.known.log.parts(1, 0).map(|(at, part)| Post::Part(at, part)).collect();
     let result = reach.known.log.entry(head.value.state.sharings[0].id).unwrap().clone();
     (reach.holders[0], reach.disks[0]) = (Holder::new(station(0), &empty), empty.clone());
-    reach.known.log = Log::new(station(0).key(), false, None, &empty, 0);
+    reach.known.log = Log::new(station(0).key(), false, reach.known.log.key(), &empty, 0);
     reach.post(Post::Head(Box::new(head)));
     reach.post(Post::Entry(result));
     let held = [0, 1, 2].map(|keeper| {

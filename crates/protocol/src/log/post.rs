@@ -8,7 +8,8 @@ use basin_threshold::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::record::{Deed, Entry, Plan, Record};
+use super::founding::{Endorsement, Founded};
+use super::record::{Deed, Entry, Plan, PlanResult, Record};
 use super::statements::{Dealt, KeyPost, Plea, Scores};
 use crate::board;
 use crate::consensus::Settled;
@@ -36,6 +37,8 @@ pub enum Place {
     Wrapped(PartPlace),
     List { number: u64 },
     Wiped { author: NodeKey, generation: u64 },
+    Endorsement { founder: Seat },
+    Founded,
 }
 
 impl Place {
@@ -120,6 +123,9 @@ pub enum Post {
     /// Until the log adopts it, or a higher one.
     List(Signed<List>),
     Wiped(Signed<Wiped>),
+    /// K4: by the founder in this seat.
+    Endorsement(Seat, Signed<Endorsement>),
+    Founded(Founded),
 }
 
 impl Post {
@@ -154,6 +160,8 @@ impl Post {
             Self::Wiped(Signed { statement: it, .. }) => {
                 Place::Wiped { author: it.author, generation: it.generation }
             }
+            Self::Endorsement(founder, _) => Place::Endorsement { founder: *founder },
+            Self::Founded(_) => Place::Founded,
         }
     }
 
@@ -179,6 +187,15 @@ pub const PART_PREFIX: &str = "secret-part-";
 pub(super) fn label((place, digest): &Name) -> Label {
     let prefix = if place.part().is_some() { PART_PREFIX } else { POST_PREFIX };
     Label(format!("{prefix}{digest}"))
+}
+
+impl PlanResult {
+    /// K4: whether these dealings, which have been checked, add up to its sharing.
+    pub fn is_the_sum_of(&self, dealings: &[&Signed<Dealt>], rosters: &Rosters) -> bool {
+        let terms = self.plan.terms(rosters);
+        let checked = Vec::from_iter(dealings.iter().filter_map(|it| it.reopen(&terms)));
+        terms.combine(&Vec::from_iter(&checked)).as_ref() == Ok(&self.sharing)
+    }
 }
 
 impl Signed<Dealt> {

@@ -51,7 +51,7 @@ fn node(reach: &Reach, saved: &Saved) -> Node {
         charter: (*reach.known.rosters.charter().shared()).clone(),
         amendments: Vec::new(),
         identity: station(0),
-        pinned_key: None,
+        pinned_key: reach.known.log.key(),
         pinned_mark: None,
         saved: saved.clone(),
         entropy: entropy(reach.now_ms),
