@@ -22,4 +22,6 @@ if (!isGenuine(reach, readFileSync(keyFile), outcome)) {
 }
 // A genuine reading can still be an old one: act only on one that is fresh.
 const age_s = Math.round((Date.now() - outcome.time_ms) / 1000);
-console.log(`${reach} stood at ${outcome.level_mm} mm, ${age_s} s ago`);
+// Only levels on one datum can be compared. The signature does not cover its name.
+const above = outcome.datum ? ` above ${JSON.stringify(outcome.datum)}` : "";
+console.log(`${reach} stood at ${outcome.level_mm} mm${above}, ${age_s} s ago`);

@@ -33,4 +33,6 @@ if __name__ == "__main__":
         sys.exit(f"not a reading that {reach} signed")
     # A genuine reading can still be an old one: act only on one that is fresh.
     age_s = time.time() - outcome["time_ms"] / 1000
-    print(f"{reach} stood at {outcome['level_mm']} mm, {age_s:.0f} s ago")
+    # Only levels on one datum can be compared. The signature does not cover its name.
+    above = f" above {outcome['datum']!r}" if outcome.get("datum") else ""
+    print(f"{reach} stood at {outcome['level_mm']} mm{above}, {age_s:.0f} s ago")

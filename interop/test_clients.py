@@ -274,3 +274,4 @@ def test_a_reach_is_found_by_position_once_the_authority_has_signed_one(basin, t
     axes = wait_for("its position", lambda: get_json(url))["domain"]["axes"]
     assert axes["x"]["values"] + axes["y"]["values"] == pytest.approx([-99.1634, 30.0533])
     assert axes["t"]["values"]
+    assert get(url.replace("-99%2030", "30%20-89")) == b""

@@ -93,10 +93,37 @@ def test_an_outside_program_checks_the_reports_and_the_bound_as_documented(basin
     assert basin.latest()["bound_mm"] >= 225
 
 
-def test_verify_proves_the_bound_and_refuses_a_narrowed_one(basin, readings):
+def test_verify_proves_a_bound_with_the_page_of_its_epoch(tmp_path):
+    with small_basin(tmp_path, period_ms=500, delta_ms=35) as basin:
+        basin.up()
+        key, pages = basin.directory / "key.pem", tmp_path / "pages.json"
+        key.write_bytes(basin.key_pem())
+        epoch = basin.latest()["epoch"]
+        url = basin.url(f"/v1/reaches/r01/pages?from={epoch}&to={epoch}")
+        pages.write_text(json.dumps(wait_for("its page", lambda: get_json(url))))
+        reports = get(basin.url(f"/v1/reaches/r01/epochs/{epoch}/reports"))
+        apart = run("verify", "--key", key, "--pages", pages, input=reports).stdout.decode()
+        for said in apart, verify(basin, reports + pages.read_bytes())[1]:
+            assert "genuine reports prove a bound of" in said
+        forged = pages.read_bytes().replace(b"r01-s01", b"r01-s09")
+        assert "unproved" in verify(basin, forged + reports)[1]
+
+
+def test_verify_does_not_blame_the_signer_for_a_separator_of_thousands(basin, readings):
+    reports = [it | {"level_mm": it["level_mm"] // 1000} for it in readings[0]["reports"][2:]]
+    frame = pd.read_csv(io.StringIO(history(basin, readings)))
+    for saved in [
+        json.dumps(readings[0] | {"reports": reports}),
+        frame.assign(level_mm=frame.level_mm * 1000).to_csv(),
+    ]:
+        passed, said = verify(basin, saved)
+        assert not passed and "UNCLEAR" in said and "FORGED" not in said
+
+
+def test_verify_works_the_bound_out_and_refuses_a_narrowed_one(basin, readings):
     reading, reports = readings[0], readings[0]["reports"]
     passed, said = verify(basin, json.dumps(reading))
-    assert passed and f"4 genuine reports prove a bound of {reading['bound_mm']} mm" in said
+    assert passed and f"a bound of {reading['bound_mm']} mm, which is unproved" in said
     moved = [report | {"level_mm": reading["level_mm"]} for report in reports]
     for lie, words in [
         ({"bound_mm": 0}, "bound_mm is 0, but"),

@@ -9,6 +9,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
+from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import count, islice
 from pathlib import Path
@@ -16,7 +17,8 @@ from typing import Any
 
 import pytest
 
-from support.source import KEY_PEM, PERIOD_MS, SECRET, reading
+from support import witnesses
+from support.source import KEY_PEM, PERIOD_MS, SECRET, WITNESSES, reading
 from support.system import ROOT
 
 sys.path.append(str(ROOT / "clients" / "python"))
@@ -248,3 +250,21 @@ def test_a_liar_cannot_fail_a_history_by_misdating_an_unknown_epoch(connect: Con
         saying(history=[header], voucher=[voucher()]),
     )
     assert connect(liar, relay).history("1970-01-01", "1970-01-02").empty
+
+
+def test_a_source_can_neither_hide_a_change_of_datum_nor_make_up_a_recent_one(
+    connect: Connect,
+) -> None:
+    def relay(*datums: str) -> Answer:
+        row = "{epoch},{time_ms},{status},{level_mm},{signature},".format_map
+        rows = [row(reading(epoch, 1)) + it for epoch, it in enumerate(datums, 2)]
+        history = "\n".join(["epoch,time_ms,status,level_mm,signature,datum", *rows, ""])
+        vouched = witnesses.voucher(SECRET, PERIOD_MS, 1, WITNESSES, "scale 3\ndatum NAVD88\n")
+        return saying(history=[history], voucher=[vouched])
+
+    honest = relay("", "NAVD88", "NAVD88")
+    with pytest.raises(basin_client.MixedDatums):
+        connect(relay(*["NAVD88"] * 3), honest).history("1970-01-01", "1970-01-02")
+    since = datetime.fromtimestamp(3 * PERIOD_MS / 1000, UTC)
+    frame = connect(relay("", "NAVD88", "NGVD29"), honest).history(since, "1970-01-02")
+    assert list(frame.datum) == ["NAVD88"] * 2

@@ -43,6 +43,9 @@ def test_a_server_starts_without_a_faulty_reach_and_opens_it_later(tmp_path, hun
                 url = basin.url("/v1/reaches/r01/latest", name)
                 wait_for("news of r01", lambda url=url: get_json(url)["epoch"] > reading["epoch"])
                 assert [status_of(basin.url(it, name)) for it in (old, "/healthz")] == [503, 503]
+                listed = get_json(basin.url("/v1/reaches", name))
+                assert [it.get("unavailable") for it in listed] == [None, True]
+                assert listed[0].keys() < listed[1].keys()
                 server = basin.cluster.processes[name].http
                 wait_for("the reason", lambda it=server: b"cannot open r02" in export_error(it))
         health = [basin.url("/healthz", name) for name in dirs]

@@ -33,6 +33,10 @@ class Voucher(NamedTuple):
     roster: bytes
     witnesses: list[Ed25519PublicKey]
     was_recovered: bool
+    # It came with the text of its roster, which gives the next two.
+    has_its_roster: bool
+    datum: str | None
+    scale_from_epoch: int
 
 
 def check_page(reach: str, key: Ed25519PublicKey, signed: Json) -> Page:
@@ -59,11 +63,16 @@ def check_voucher(reach: str, key: Ed25519PublicKey, signed: Json) -> Voucher:
     _check("voucher", reach, key, lines, signed)
     roster, text = bytes.fromhex(signed["roster"]), signed.get("roster_text", "").encode()
     keys = [bytes.fromhex(it["key"]) for it in signed["witnesses"]]
+    has_its_roster = hashlib.sha256(text).digest() == roster
+    annex = dict(it.partition(" ")[::2] for it in text.decode().split("\n") if has_its_roster)
     return Voucher(
         **numbers,
         roster=roster,
         witnesses=list(map(Ed25519PublicKey.from_public_bytes, keys)),
-        was_recovered=hashlib.sha256(text).digest() == roster and b"\nrecovery " in text,
+        was_recovered="recovery" in annex,
+        has_its_roster=has_its_roster,
+        datum=annex.get("datum"),
+        scale_from_epoch=int(annex.get("scale", 0)),
     )
 
 

@@ -12,7 +12,9 @@ import pandas as pd
 
 from .absences import LAST_EPOCH, Absences
 from .asking import Sources, Unavailable
+from .datums import Datums
 from .live import Live
+from .proofs import Voucher, check_voucher
 from .reading import Outcome, Reading, Status, load_key, verify
 from .source import LEAST_BYTES_PER_S, Deadline, Source
 
@@ -76,7 +78,10 @@ class Reach:
                 yield newest
 
     def history(self, start: date | str, end: date | str, step: int | None = None) -> pd.DataFrame:
-        """The readings of that span, or the first of each `step` seconds, indexed by time."""
+        """The readings of that span, or the first of each `step` seconds, indexed by time.
+
+        Raises `MixedDatums` if the reach's datum changes in the span.
+        """
         first, last = _utc(start), _utc(end)
         if first > last:
             raise ValueError(f"`start`, {first}, is after `end`, {last}")
@@ -85,6 +90,7 @@ class Reach:
         query = {"from": first.isoformat(), "to": last.isoformat()}
         query |= {"step": str(step), "unknown": "yes"} if step else {}
         held: dict[int, Reading] = {}
+        datums = Datums(self._vouchers)
 
         span_ms = range(round(first.timestamp() * 1000), round(last.timestamp() * 1000) + 1)
 
@@ -99,6 +105,8 @@ class Reach:
                     held[epoch] = self.verify(row)
                 elif status is Status.UNKNOWN:
                     unknown[epoch] = int(row["time_ms"])
+                if status is Status.SIGNED:
+                    datums.note(epoch, row)
                 is_genuine = epoch in held and held[epoch].time_ms in span_ms
                 if is_genuine or (spare_bytes := spare_bytes - OUTCOME_BYTES) > 0:
                     deadline.allow_for(OUTCOME_BYTES)
@@ -112,6 +120,7 @@ class Reach:
         frame = frame.rename_axis("time").loc[first:last]
         # Sources that lack different epochs differ on a step's first.
         frame = frame[~(frame.time_ms // (step * 1000)).duplicated()] if step else frame
+        frame = datums.named(frame)
         # The newest outcomes may just be on their way.
         due_ms, step_ms = (time.time() - DISPUTE_S) * 1000, step * 1000 if step else 1
         due_ms = max(due_ms, readings[-1].time_ms if readings else 0)
@@ -139,6 +148,13 @@ class Reach:
             error.frame = frame
             raise error
         return frame
+
+    def _vouchers(self) -> list[Voucher]:
+        return self._sources.ask(
+            lambda source, deadline: check_voucher(
+                self.name, self._key, source.json("voucher", deadline)
+            )
+        )
 
     def _absences(self) -> Absences:
         return Absences(self.name, self._key, self._sources)

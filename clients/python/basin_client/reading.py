@@ -32,6 +32,8 @@ class Reading(NamedTuple):
     time_ms: int
     level_mm: int
     signature: str
+    # What the level is measured from. It is a source's word, which the signature does not cover.
+    datum: str | None = None
 
     @property
     def time(self) -> datetime:
@@ -56,7 +58,12 @@ def verify(reach: str, key: Ed25519PublicKey, outcome: Outcome) -> Reading:
         key.verify(signature, f"basin reading v1\n{text}".encode())
     except (InvalidSignature, KeyError, OverflowError, TypeError, ValueError) as error:
         raise Forgery(f"not a reading that {reach} signed with this key") from error
-    return Reading(reach, epoch, time_ms, level_mm, outcome["signature"])
+    return Reading(reach, epoch, time_ms, level_mm, outcome["signature"], datum_of(outcome))
+
+
+def datum_of(outcome: Outcome) -> str | None:
+    datum = outcome.get("datum")
+    return datum if isinstance(datum, str) and datum else None
 
 
 def _whole(number: float | str) -> int:

@@ -25,6 +25,7 @@ use std::time::{Duration, Instant};
 
 use basin_reading::{Epoch, Outcome, Page, ReachId};
 
+use crate::wire::ReachJson;
 use crate::{Archive, lock, since_boot};
 
 /// An outcome may take so long after its deadline.
@@ -48,6 +49,7 @@ pub(crate) struct Standing {
     alerts_good_until: Mutex<Option<Instant>>,
     process_fault: Mutex<Option<String>>,
     unopened: Mutex<Vec<Option<ReachId>>>,
+    unavailable: Mutex<Vec<ReachJson>>,
 }
 
 impl Standing {
@@ -75,6 +77,15 @@ impl Archive {
     /// The other reaches that this process should serve, and cannot. Some may have no known name.
     pub fn set_unopened_reaches(&self, reaches: Vec<Option<ReachId>>) {
         *lock(&self.standing().unopened) = reaches;
+    }
+
+    /// Those of them whose pinned keys are known, for `/v1/reaches` to list as unavailable.
+    pub fn set_unavailable_reaches(&self, reaches: Vec<ReachJson>) {
+        *lock(&self.standing().unavailable) = reaches;
+    }
+
+    pub(crate) fn unavailable_reaches(&self) -> Vec<ReachJson> {
+        lock(&self.standing().unavailable).clone()
     }
 
     /// Why the whole process is unhealthy, though this reach may be sound.

@@ -57,3 +57,23 @@ fn so_it_does_a_full_segment_whose_last_write_failed() {
     fs::remove_dir(&segment).and_then(|()| fs::rename(&aside, &segment)).unwrap();
     assert_eq!(written_by_a_start(dir.path()), [name]);
 }
+
+/// The directory of the reports is moved away for a moment, which fails the sync.
+#[test]
+fn a_file_of_reports_is_written_again_after_its_sync_has_failed() {
+    let dir = tempfile::tempdir().unwrap();
+    let (archive, reports) = (open(dir.path()), dir.path().join("reports"));
+    let (file, aside) = (reports.join("v2-0000000000.reports"), dir.path().join("aside"));
+    fs::create_dir(&reports).and_then(|()| fs::write(&file, [1; 72])).unwrap();
+    archive.keep_reports_in(&reports, 1).unwrap();
+    archive.report_files().unwrap().distrust_if_inherited(0);
+    fs::rename(&reports, &aside).and_then(|()| fs::write(&reports, "")).unwrap();
+    assert!(archive.sync_reports().is_err());
+    fs::remove_file(&reports).and_then(|()| fs::rename(&aside, &reports)).unwrap();
+    let is_written_by_a_sync = || {
+        File::open(&file).unwrap().set_modified(UNIX_EPOCH).unwrap();
+        archive.sync_reports().unwrap();
+        file.metadata().unwrap().modified().unwrap() > UNIX_EPOCH
+    };
+    assert_eq!([is_written_by_a_sync(), is_written_by_a_sync()], [true, false]);
+}

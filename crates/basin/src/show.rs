@@ -2,11 +2,17 @@
 
 use std::fmt::Display;
 
+use basin_relay::wire::DatumName;
 use jiff::Timestamp;
 
 pub fn level(level_mm: i32) -> String {
     let (sign, mm) = (if level_mm < 0 { "-" } else { "" }, level_mm.unsigned_abs());
     format!("{sign}{}.{:03} m", mm / 1000, mm % 1000)
+}
+
+/// What follows a level.
+pub fn above(datum: Option<DatumName>) -> String {
+    datum.map(|it| format!(" above {it}")).unwrap_or_default()
 }
 
 pub fn time(time_ms: u64) -> String {

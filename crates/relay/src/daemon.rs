@@ -60,7 +60,12 @@ impl Relay {
         tracing::info!(address = %listener.local_addr()?, "listening");
         let services = Services::new(REQUEST_TIMEOUT, drop);
         let shared = (config.clone(), services.clone());
-        let opener = Opener::new(&config.data_dir, move |path, rosters| {
+        let pin_dir = config.pin_dir.clone();
+        let pinned = move |reach| {
+            let pins = crate::pins::Pins::open(&pin_dir, reach).ok()?;
+            pins.proof_of(pins.key().ok()??).map(|it| (it.key, it.first_epoch))
+        };
+        let opener = Opener::new(&config.data_dir, pinned, move |path, rosters| {
             let (config, services) = &shared;
             let reach = Reach::open(config, rosters, services.clone())?;
             pins::adopt_alerts(config, reach.archive.reach());

@@ -55,7 +55,7 @@ async fn relieve(reach: &Arc<Reach>, witness: &str, turns: &Semaphore) {
         let ago = |epochs| reach.archive.open_epoch().saturating_sub(epochs);
         let first = first_epoch.max(copied_before);
         let end = *ReportFiles::span_of(ago(SPARE_REPORT_EPOCHS)).start();
-        if first < end {
+        if copied_before < end {
             match copy_old(reach, witness, first..end, turns).await {
                 Ok(()) => {
                     copied_before = end;

@@ -19,7 +19,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::answer::{Answer, Cache, Params, Reach, Refusal, parse_time};
-use super::history::{Step, newest_lacking, next_step, past, refusal_for_lack};
+use super::history::{newest_lacking, next_step, past, refusal_for_lack, step_ms};
 use super::turns::in_fallible_parts;
 use super::{Api, Sharing};
 use crate::Archive;
@@ -34,6 +34,9 @@ const GEO_JSON: &str = "application/geo+json";
 const OPENAPI: &str = "application/vnd.oai.openapi;version=3.0";
 /// What a query without `datetime` gets.
 const USUAL_SPAN_MS: u64 = 86_400_000;
+/// A point that is further from every reach has no levels. Its latitude and longitude may be swapped.
+const NEAR_KM: f64 = 50.0;
+const KM_PER_DEGREE: f64 = 111.2;
 const PART_VALUES: usize = 1024;
 
 pub fn routes() -> Router<Arc<Api>> {
@@ -158,7 +161,15 @@ fn place(archive: &Archive) -> Option<[f64; 2]> {
     Some([degrees.longitude, degrees.latitude])
 }
 
-async fn locations(State(api): State<Arc<Api>>, sharing: Sharing) -> Answer {
+/// The list of locations has no filter, and one format.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Unfiltered {
+    #[serde(rename = "f")]
+    _format: Option<String>,
+}
+
+async fn locations(State(api): State<Arc<Api>>, _: Params<Unfiltered>, sharing: Sharing) -> Answer {
     let in_force = |it: &Archive| it.roster_in_force().map(|it| (it.recovery(), it.generation));
     let rosters = Vec::from_iter(api.archives.values().map(in_force));
     sharing.answer("locations", rosters, || list_locations(&api)).await
@@ -183,23 +194,54 @@ fn list_locations(api: &Api) -> Answer {
     Ok(Cache::Polled.on(([(CONTENT_TYPE, GEO_JSON)], all.to_string())))
 }
 
+/// A parameter that was ignored would give the answer to another question.
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Query {
     coords: Option<String>,
     datetime: Option<String>,
     #[serde(rename = "parameter-name", alias = "parameter_names")]
     parameter: Option<String>,
     f: Option<String>,
-    #[serde(flatten)]
-    step: Step,
+    crs: Option<String>,
+    step: Option<String>,
+}
+
+impl Query {
+    fn check(&self) -> Result<(), Refusal> {
+        if self.parameter.as_ref().is_some_and(|names| names.split(',').all(|it| it != PARAMETER)) {
+            return Err(Refusal::bad_request(format!("the only parameter-name is {PARAMETER}")));
+        }
+        let is_offered =
+            |it: &String| ["coveragejson", "covjson", "json"].contains(&&*it.to_lowercase());
+        if !self.f.as_ref().is_none_or(is_offered) {
+            return Err(Refusal::bad_request(
+                "f must be CoverageJSON: for CSV, ask for history.csv",
+            ));
+        }
+        // It has many spellings, as a URL, a URN or a code.
+        let is_crs84 =
+            |it: &String| it.to_uppercase().replace("CRS:84", "CRS84").ends_with("CRS84");
+        if !self.crs.as_ref().is_none_or(is_crs84) {
+            return Err(Refusal::bad_request(format!(
+                "the only crs is {CRS84}: longitude, then latitude"
+            )));
+        }
+        Ok(())
+    }
 }
 
 async fn location(Reach(archive): Reach, Params(query): Params<Query>) -> Answer {
+    query.check()?;
+    if query.coords.is_some() {
+        return Err(Refusal::bad_request("a location takes no coords: ask by position"));
+    }
     series(archive, &query).await
 }
 
-/// The series of the reach that is nearest to a point.
+/// The series of the reach that is nearest to a point, if that is near.
 async fn position(State(api): State<Arc<Api>>, Params(query): Params<Query>) -> Answer {
+    query.check()?;
     let point = query.coords.as_deref().and_then(parse_point);
     let [x, y] =
         point.ok_or_else(|| Refusal::bad_request("coords must be POINT(longitude latitude)"))?;
@@ -208,8 +250,11 @@ async fn position(State(api): State<Arc<Api>>, Params(query): Params<Query>) -> 
         (across * y.to_radians().cos()).hypot(north - y)
     };
     let placed = api.archives.values().filter_map(|it| Some((distance(place(it)?), it)));
-    let (_, nearest) = (placed.min_by(|a, b| a.0.total_cmp(&b.0)))
+    let (degrees, nearest) = (placed.min_by(|a, b| a.0.total_cmp(&b.0)))
         .ok_or_else(|| Refusal::not_found("no reach has a position yet: ask by location"))?;
+    if degrees * KM_PER_DEGREE > NEAR_KM {
+        return Ok(Cache::Never.on(StatusCode::NO_CONTENT));
+    }
     series(nearest.clone(), &query).await
 }
 
@@ -240,14 +285,6 @@ fn asked_epochs(archive: &Archive, datetime: Option<&str>) -> Result<Range<Epoch
 }
 
 async fn series(archive: Archive, query: &Query) -> Answer {
-    if query.parameter.as_ref().is_some_and(|names| names.split(',').all(|it| it != PARAMETER)) {
-        return Err(Refusal::bad_request(format!("the only parameter-name is {PARAMETER}")));
-    }
-    let is_offered =
-        |it: &String| ["coveragejson", "covjson", "json"].contains(&&*it.to_lowercase());
-    if !query.f.as_ref().is_none_or(is_offered) {
-        return Err(Refusal::bad_request("f must be CoverageJSON: for CSV, ask for history.csv"));
-    }
     let mut epochs = past(&archive, asked_epochs(&archive, query.datetime.as_deref())?).await?;
     while let Some(epoch) = newest_lacking(&archive, &epochs) {
         if epoch < archive.first_not_due() {
@@ -268,7 +305,7 @@ async fn series(archive: Archive, query: &Query) -> Answer {
         )));
     }
     epochs.start = epochs.start.max(first);
-    let parts = coverage(archive, epochs, query.step.ms()?);
+    let parts = coverage(archive, epochs, step_ms(query.step.as_deref())?);
     Ok(Cache::Never.on(([(CONTENT_TYPE, COVERAGE_JSON)], in_fallible_parts(parts))))
 }
 

@@ -28,22 +28,24 @@ paths:
         - $ref: "#/components/parameters/step"
         - $ref: "#/components/parameters/parameter-name"
         - $ref: "#/components/parameters/f"
+        - $ref: "#/components/parameters/crs"
       responses:
         "200": { $ref: "#/components/responses/Coverage" }
         "204": { description: The span has no epochs. }
         default: { $ref: "#/components/responses/Refusal" }
   /collections/levels/position:
     get:
-      summary: The levels of the reach whose reference section is nearest to a point
+      summary: The levels of the reach whose reference section is nearest to a point, within 50 km
       parameters:
         - { name: coords, in: query, required: true, schema: { type: string }, example: POINT(-99.16 30.05) }
         - $ref: "#/components/parameters/datetime"
         - $ref: "#/components/parameters/step"
         - $ref: "#/components/parameters/parameter-name"
         - $ref: "#/components/parameters/f"
+        - $ref: "#/components/parameters/crs"
       responses:
         "200": { $ref: "#/components/responses/Coverage" }
-        "204": { description: The span has no epochs. }
+        "204": { description: No reach is near or the span has no epochs. }
         default: { $ref: "#/components/responses/Refusal" }
 
 components:
@@ -59,6 +61,7 @@ components:
       description: Only the first epoch of each so many seconds of Unix time.
       schema: { type: integer, minimum: 1 }
     parameter-name: { name: parameter-name, in: query, schema: { type: string, enum: [level_mm] } }
+    crs: { name: crs, in: query, schema: { type: string, enum: ["http://www.opengis.net/def/crs/OGC/1.3/CRS84"] } }
     f: { name: f, in: query, schema: { type: string, enum: [CoverageJSON] } }
   responses:
     Json: { description: A description., content: { application/json: { schema: { type: object } } } }
@@ -66,5 +69,5 @@ components:
       description: A time series, which is null where an epoch has no reading.
       content: { application/prs.coverage+json: { schema: { type: object } } }
     Refusal:
-      description: What is wrong. It is a 503 if the relay lacks an outcome of the span.
+      description: What is wrong, such as an unknown parameter. It is a 503 if the relay lacks an outcome of the span.
       content: { application/json: { schema: { type: object, properties: { error: { type: string } } } } }

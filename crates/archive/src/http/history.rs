@@ -33,10 +33,8 @@ pub struct Step {
     step: Option<String>,
 }
 
-impl Step {
-    pub fn ms(&self) -> Result<Option<u64>, Refusal> {
-        Ok(parse_step("step", self.step.as_deref())?.map(|seconds| seconds.saturating_mul(1000)))
-    }
+pub fn step_ms(step: Option<&str>) -> Result<Option<u64>, Refusal> {
+    Ok(parse_step("step", step)?.map(|seconds| seconds.saturating_mul(1000)))
 }
 
 /// Those of the epochs that are neither before the reach's first, nor still to end.
@@ -71,11 +69,11 @@ pub async fn csv(
     State(api): State<Arc<Api>>,
     Reach(archive): Reach,
     Params(span): Params<Span>,
-    Params(step): Params<Step>,
+    Params(Step { step }): Params<Step>,
     Params(Marks { unknown }): Params<Marks>,
 ) -> Answer {
     api.require_relay()?;
-    let (asked, step_ms) = (span.times()?.epochs(archive.schedule()), step.ms()?);
+    let (asked, step_ms) = (span.times()?.epochs(archive.schedule()), step_ms(step.as_deref())?);
     let file = format!("attachment; filename=\"{}-history.csv\"", archive.reach());
     let headers = [(CONTENT_TYPE, "text/csv; charset=utf-8".into()), (CONTENT_DISPOSITION, file)];
     let epochs = past(&archive, asked).await?;

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use basin_archive::dates::When;
 use basin_reading::{Epoch, Schedule};
 use basin_relay::wire::text::Text;
-use basin_relay::wire::{OutcomeJson, ReportsJson, VoucherJson};
+use basin_relay::wire::{DatumName, OutcomeJson, ReportsJson, VoucherJson};
 use futures_util::TryStreamExt;
 
 use self::fetch::Relays;
@@ -24,7 +24,7 @@ use crate::source::SourceArgs;
 use crate::system::{note, now_ms, say};
 
 const HEADER: &str = "reach,epoch,time_ms,time,station,level_mm,reading_mm,bound_mm,\
-                      signature,reading_signature,voucher,scale,reading_status";
+                      signature,reading_signature,voucher,scale,reading_status,datum";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -115,7 +115,7 @@ fn write_rows(
     json: &ReportsJson,
     last_voucher: &mut Option<VoucherJson>,
 ) -> io::Result<()> {
-    let OutcomeJson { reach, epoch, time_ms, bound_mm, .. } = json.outcome;
+    let OutcomeJson { reach, epoch, time_ms, bound_mm, datum, .. } = json.outcome;
     let (reach, time, reading) =
         (reach.to_string(), show::time(time_ms), json.outcome.signed_reading());
     let (reading_mm, status) =
@@ -131,7 +131,8 @@ fn write_rows(
         let mark = if report.station.starts_with(['=', '+', '-', '@']) { "'" } else { "" };
         let said = (format!("{mark}{}", report.station), report.level_mm, reading_mm, bound_mm);
         let signatures = (report.signature.to_text(), std::mem::take(&mut proofs));
-        rows.serialize((&reach, epoch, time_ms, &time, said, signatures, report.scale, status))?;
+        let rest = (report.scale, status, datum.map(DatumName::to_cell));
+        rows.serialize((&reach, epoch, time_ms, &time, said, signatures, rest))?;
     }
     rows.flush()
 }

@@ -4,12 +4,14 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use basin_archive::dates::timestamp;
 use basin_reading::{Epoch, ReachId, Schedule, Score};
-use basin_relay::wire::ReportsJson;
+use basin_relay::wire::{DatumName, ReportsJson};
 use plotters::coord::Shift;
 use plotters::prelude::*;
+
+use crate::show;
 
 const SIZE: (u32, u32) = (1280, 800);
 const LEGEND_WIDTH: u32 = 260;
@@ -68,6 +70,10 @@ pub struct Plot {
     column_epochs: u64,
     reading: Series,
     gauges: BTreeMap<String, Series>,
+    /// Of the first epoch, once there is one.
+    datum: Option<Option<DatumName>>,
+    /// The time of the first epoch that has another.
+    other_datum_ms: Option<u64>,
 }
 
 impl Plot {
@@ -76,10 +82,22 @@ impl Plot {
         let samples = epochs.end.saturating_sub(epochs.start).div_ceil(every);
         let column_epochs = samples.div_ceil(MAX_COLUMNS).max(1) * every;
         let (reading, gauges) = Default::default();
-        Self { reach, schedule, epochs, column_epochs, reading, gauges }
+        Self {
+            reach,
+            schedule,
+            epochs,
+            column_epochs,
+            reading,
+            gauges,
+            datum: None,
+            other_datum_ms: None,
+        }
     }
 
     pub fn add(&mut self, json: &ReportsJson) {
+        if !DatumName::are_same(*self.datum.get_or_insert(json.outcome.datum), json.outcome.datum) {
+            self.other_datum_ms.get_or_insert(json.outcome.time_ms);
+        }
         let column = (json.outcome.epoch - self.epochs.start) / self.column_epochs;
         let reading_mm = json.outcome.signed_reading().map(|it| it.reading.level_mm);
         reading_mm.into_iter().for_each(|mm| self.reading.add(column, mm, reading_mm));
@@ -91,6 +109,11 @@ impl Plot {
 
     /// The SVG text, with an upright line at `moment_ms`.
     pub fn draw(&self, moment_ms: Option<u64>) -> Result<String> {
+        if let Some(time) = self.other_datum_ms.map(show::time) {
+            bail!(
+                "the datum changes at {time}, and a chart has one datum: plot the times before and from then apart"
+            );
+        }
         let (mut svg, styled) = (String::new(), self.styled());
         {
             let page = SVGBackend::with_string(&mut svg, SIZE).into_drawing_area();
@@ -98,8 +121,9 @@ impl Plot {
             let (charts, legend) = page.split_horizontally(SIZE.0 - LEGEND_WIDTH);
             let (upper, lower) = charts.split_vertically(SIZE.1 / 2);
             let day = timestamp(self.time_ms(0)).strftime("%Y-%m-%d");
+            let above = show::above(self.datum.flatten());
             let title =
-                format!("{}: what each gauge reported, in mm, from {day} (UTC)", self.reach);
+                format!("{}: what each gauge reported, in mm{above}, from {day} (UTC)", self.reach);
             self.draw_chart(&upper, &title, &styled, |it| &it.level, moment_ms)?;
             let title = "Each report less the signed reading, in mm";
             self.draw_chart(&lower, title, &styled, |it| &it.distance, moment_ms)?;

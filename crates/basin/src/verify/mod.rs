@@ -3,22 +3,26 @@
 mod chunks;
 mod decimals;
 mod json;
+mod pages;
 mod rows;
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use basin_reading::{GroupKey, Quorum, SignedReading, SignedVoucher, Voucher, bound_mm};
+use basin_reading::{
+    GroupKey, NodeKey, Page, Quorum, Reading, SignedReading, SignedVoucher, Voucher, bound_mm,
+};
 use basin_relay::Verifier;
 use basin_relay::audit::genuine_page;
 use basin_relay::in_order::InOrder;
-use basin_relay::wire::{OutcomeJson, PageJson, ReportsJson, Verdict};
+use basin_relay::wire::{OutcomeJson, PageJson, ReportJson, ReportsJson, Verdict};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
+use self::pages::Pages;
 use crate::show;
 use crate::source::read_key;
 use crate::system::say;
@@ -33,6 +37,9 @@ pub struct Args {
     /// that gave the file proves nothing, since that server could have made both
     #[arg(long, value_name = "PEM")]
     key: PathBuf,
+    /// The pages of the reports' epochs, as `basin export` writes them. Without its page, a bound is unproved
+    #[arg(long, value_name = "FILE")]
+    pages: Option<PathBuf>,
     /// Any JSON or CSV that Basin writes: outcomes, an export, a history, reports, or a dam's MQTT
     /// messages [default: standard input]
     file: Option<PathBuf>,
@@ -52,6 +59,8 @@ pub fn run(args: Args) -> Result<()> {
     let mut checker = Checker {
         verifier: Verifier::new(key),
         voucher: None,
+        given_pages: args.pages.as_deref().map(read_pages).transpose()?.unwrap_or_default(),
+        pages: Pages::default(),
         batch: Vec::new(),
         batch_signatures: 0,
         checks: InOrder::default(),
@@ -73,6 +82,17 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
+fn read_pages(file: &Path) -> Result<Pages> {
+    let mut pages = Pages::default();
+    let mut take = |claim| {
+        if let Claim::Page(json) = claim {
+            pages.add(&json);
+        }
+    };
+    let read = File::open(file).map_err(Into::into).and_then(|it| read_claims(it, &mut take));
+    read.with_context(|| format!("in {}", file.display())).map(|()| pages)
+}
+
 fn read_claims(input: impl Read, take: &mut impl FnMut(Claim)) -> Result<()> {
     // PowerShell saves UTF-16.
     let mut text = BufReader::new(DecodeReaderBytesBuilder::new().strip_bom(true).build(input));
@@ -86,8 +106,8 @@ fn read_claims(input: impl Read, take: &mut impl FnMut(Claim)) -> Result<()> {
     }
 }
 
-/// Claims, each with the voucher that came before it.
-type Batch = Vec<(Claim, Option<Arc<Voucher>>)>;
+/// Claims, each with the voucher that came before it, and reports with their epoch's page.
+type Batch = Vec<(Claim, Option<Arc<Voucher>>, Option<Arc<PageJson>>)>;
 
 #[derive(Default)]
 struct Findings {
@@ -100,6 +120,9 @@ struct Checker {
     verifier: Verifier,
     /// The last genuine one that the file has given.
     voucher: Option<Arc<Voucher>>,
+    given_pages: Pages,
+    /// Those in the file itself.
+    pages: Pages,
     batch: Batch,
     batch_signatures: usize,
     checks: InOrder<Findings>,
@@ -118,18 +141,27 @@ impl Checker {
             self.voucher =
                 signed.verify(&self.verifier.key).ok().map(|()| signed.voucher.clone().into());
         }
+        if let Claim::Page(json) = &claim {
+            self.pages.add_among_the_newest(json);
+        }
         let is_unsigned = matches!(&claim, Claim::Outcome(it) if it.signed_reading().is_none());
         self.signed += u64::from(!is_unsigned);
         self.batch_signatures +=
             if let Claim::Reports(it) = &claim { 1 + it.reports.len() } else { 1 };
-        self.batch.push((claim, self.voucher.clone()));
+        self.batch.push((claim, self.voucher.clone(), None));
         if self.batch_signatures >= BATCH_SIGNATURES {
             self.start_batch();
         }
     }
 
     fn start_batch(&mut self) {
-        let (verifier, batch) = (self.verifier.clone(), std::mem::take(&mut self.batch));
+        let (verifier, mut batch) = (self.verifier.clone(), std::mem::take(&mut self.batch));
+        for (claim, _, page) in &mut batch {
+            if let Claim::Reports(json) = claim {
+                let epoch = json.outcome.epoch;
+                *page = self.given_pages.of(epoch).or_else(|| self.pages.of(epoch));
+            }
+        }
         self.batch_signatures = 0;
         if let Some(findings) = self.checks.start(move || check_batch(&batch, &verifier)) {
             self.tell(findings);
@@ -151,18 +183,35 @@ impl Checker {
 }
 
 fn check_batch(batch: &Batch, verifier: &Verifier) -> Findings {
-    let readings = Vec::from_iter(batch.iter().filter_map(|(claim, _)| claim.reading()));
+    let readings = Vec::from_iter(batch.iter().filter_map(|(claim, ..)| claim.reading()));
     let (mut are_genuine, mut findings) =
         (verifier.verify_each(&readings).into_iter(), Findings::default());
-    for (claim, voucher) in batch {
+    for (claim, voucher, page) in batch {
         let finding = match claim.reading() {
-            Some(_) if are_genuine.next() != Some(true) => Err(anyhow!(FORGED)),
-            _ => claim.check_the_rest(&verifier.key, voucher.as_deref()),
+            Some(signed) if are_genuine.next() != Some(true) => {
+                let is_signed = |level_mm| {
+                    let reading = Reading { level_mm, ..signed.reading };
+                    SignedReading { reading, ..signed }.verify(&verifier.key).is_ok()
+                };
+                Err(anyhow!(misread(signed.reading.level_mm, is_signed).unwrap_or(FORGED.into())))
+            }
+            _ => claim.check_the_rest(&verifier.key, voucher.as_deref(), page.as_deref()),
         };
         findings.failed += u64::from(finding.is_err());
         findings.lines.extend([&claim.title(), "  ", &finding.unwrap_or_else(show::hearsay), "\n"]);
     }
     findings
+}
+
+/// `3.000` and `3,000` are each 3 in some countries, and 3000 in others. If the other of the two is what was
+/// signed, the file's format is at fault, and not the signer.
+fn misread(level_mm: i32, is_signed: impl Fn(i32) -> bool) -> Option<String> {
+    let others = [level_mm.checked_mul(1000), (level_mm % 1000 == 0).then_some(level_mm / 1000)];
+    let signed_mm = others.into_iter().flatten().find(|it| *it != level_mm && is_signed(*it))?;
+    Some(format!(
+        "UNCLEAR: {signed_mm} mm is signed, and the file's number reads as {level_mm} mm. Save numbers without \
+         decimals or separators of thousands"
+    ))
 }
 
 impl Claim {
@@ -192,7 +241,12 @@ impl Claim {
     }
 
     /// The caller has checked its reading.
-    fn check_the_rest(&self, key: &GroupKey, voucher: Option<&Voucher>) -> Result<String> {
+    fn check_the_rest(
+        &self,
+        key: &GroupKey,
+        voucher: Option<&Voucher>,
+        page: Option<&PageJson>,
+    ) -> Result<String> {
         match self {
             Self::Outcome(outcome) => {
                 let unproved =
@@ -201,7 +255,8 @@ impl Claim {
             }
             Self::Reports(json) => {
                 let reading = describe(&json.outcome);
-                return Ok(format!("{reading}; {}", check_reports(json, voucher)?));
+                let page = page.and_then(|it| genuine_page(it, key));
+                return Ok(format!("{reading}; {}", check_reports(json, voucher, page.as_ref())?));
             }
             Self::Page(json) => ensure!(genuine_page(json, key).is_some(), FORGED),
             Self::Voucher(signed) => ensure!(signed.verify(key).is_ok(), FORGED),
@@ -212,13 +267,21 @@ impl Claim {
 
 fn describe(genuine: &OutcomeJson) -> String {
     match genuine.verdict {
-        Verdict::Signed { level_mm, .. } => format!("{}  verified", show::level(level_mm)),
+        Verdict::Signed { level_mm, .. } => {
+            let unsigned =
+                genuine.datum.map(|it| format!(" (above {it}, which no signature covers)"));
+            format!("{}  verified{}", show::level(level_mm), unsigned.unwrap_or_default())
+        }
         Verdict::Missed => "no reading, so nothing to check".into(),
         Verdict::Unknown => "unknown to its source, so nothing to check".into(),
     }
 }
 
-fn check_reports(json: &ReportsJson, voucher: Option<&Voucher>) -> Result<String> {
+fn check_reports(
+    json: &ReportsJson,
+    voucher: Option<&Voucher>,
+    page: Option<&Page>,
+) -> Result<String> {
     let OutcomeJson { reach, epoch, bound_mm: claimed_mm, .. } = json.outcome;
     let voucher = voucher.filter(|it| it.reach == reach && it.from_epoch <= epoch);
     let voucher = voucher.context("UNPROVED: no genuine voucher of this epoch comes before it")?;
@@ -229,15 +292,39 @@ fn check_reports(json: &ReportsJson, voucher: Option<&Voucher>) -> Result<String
         let name = &claim.station;
         match claim.check(voucher, epoch).map(|it| levels.insert(it.station, it.level_mm)) {
             Ok(earlier) => ensure!(earlier.is_none(), "FALSE: {name} is counted twice"),
-            Err(flaw) => bail!("the report of {name} {flaw}"),
+            Err(flaw) => {
+                let is_signed = |level_mm| {
+                    ReportJson { level_mm, ..claim.clone() }.check(voucher, epoch).is_ok()
+                };
+                let flaw = misread(claim.level_mm, is_signed)
+                    .map_or(flaw.to_string(), |it| format!("is {it}"));
+                bail!("the report of {name} {flaw}")
+            }
         }
     }
     let (count, quorum) = (levels.len(), Quorum::of(voucher.stations.len()));
-    let proved_mm = (json.outcome.signed_reading().filter(|_| json.has_one_scale()))
-        .and_then(|it| bound_mm(it.reading.level_mm, levels.into_values(), quorum));
-    let proved = proved_mm.map_or("no bound".into(), |mm| format!("a bound of {mm} mm"));
-    match claimed_mm.filter(|_| claimed_mm != proved_mm) {
-        Some(mm) => bail!("FALSE: bound_mm is {mm}, but the {count} reports prove {proved}"),
-        None => Ok(format!("{count} genuine reports prove {proved}")),
+    let bound_of = |counts: &dyn Fn(&NodeKey) -> bool| {
+        let signed = json.outcome.signed_reading().filter(|_| json.has_one_scale())?;
+        let counted = levels.iter().filter(|(station, _)| counts(station)).map(|(_, mm)| *mm);
+        bound_mm(signed.reading.level_mm, counted, quorum)
+    };
+    let given_mm = bound_of(&|_| true);
+    let given = given_mm.map_or("no bound".into(), |mm| format!("a bound of {mm} mm"));
+    if let Some(mm) = claimed_mm.filter(|_| claimed_mm != given_mm) {
+        bail!("FALSE: bound_mm is {mm}, but the {count} reports prove {given}");
     }
+    let paged = page.filter(|it| it.reach == reach).map(|it| &it.scorecard.stations);
+    let paged_mm = paged.and_then(|all| bound_of(&|key| all.iter().any(|it| it.key == *key)));
+    Ok(match (paged, paged_mm) {
+        _ if paged_mm == given_mm => format!("{count} genuine reports prove {given}"),
+        (None, _) => format!(
+            "{count} genuine reports give {given}, which is unproved without the epoch's page"
+        ),
+        (Some(_), None) => format!(
+            "{count} reports give {given}, which is unproved: the epoch's page lists other stations"
+        ),
+        (Some(_), Some(mm)) => format!(
+            "{count} reports give {given}, but those of the page's stations prove only {mm} mm"
+        ),
+    })
 }

@@ -11,8 +11,9 @@ use std::{mem, thread};
 
 use anyhow::{Result, ensure};
 use basin_archive::Archive;
+use basin_archive::wire::ReachJson;
 use basin_protocol::roster::Rosters;
-use basin_reading::ReachId;
+use basin_reading::{Epoch, GroupKey, ReachId, Schedule};
 use tracing::error;
 
 use super::{CharterFile, Charters};
@@ -26,6 +27,8 @@ pub const LOOK_FOR_REACHES_EVERY: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(2);
 
 type Open<T> = dyn Fn(&Path, Rosters) -> Result<T> + Send + Sync;
+/// A reach's key and first epoch, from where they are pinned outside the data directory.
+type Pinned = dyn Fn(ReachId) -> Option<(GroupKey, Epoch)> + Send + Sync;
 type Attempt<T> = (ReachId, Result<T>);
 
 /// A reach that has a sound charter, and is not open yet.
@@ -35,12 +38,14 @@ struct Unopened {
     is_under_way: bool,
     /// Why the last attempt failed.
     why: Option<String>,
+    entry: Option<ReachJson>,
 }
 
 pub struct Opener<T> {
     charters: Charters,
     data_dir: PathBuf,
     open: Arc<Open<T>>,
+    pinned: Box<Pinned>,
     unopened: BTreeMap<ReachId, Unopened>,
     ended: Arc<(Mutex<Vec<Attempt<T>>>, Condvar)>,
     has_opened_any: bool,
@@ -52,12 +57,14 @@ pub struct Opener<T> {
 impl<T: Send + 'static> Opener<T> {
     pub fn new(
         data_dir: &Path,
+        pinned: impl Fn(ReachId) -> Option<(GroupKey, Epoch)> + Send + Sync + 'static,
         open: impl Fn(&Path, Rosters) -> Result<T> + Send + Sync + 'static,
     ) -> Self {
         Self {
             charters: Charters::default(),
             data_dir: data_dir.into(),
             open: Arc::new(open),
+            pinned: Box::new(pinned),
             unopened: BTreeMap::new(),
             ended: Arc::default(),
             has_opened_any: false,
@@ -107,6 +114,14 @@ impl<T: Send + 'static> Opener<T> {
         let is_alone = new.len() == 1 && !self.has_opened_any;
         for (file, rosters) in new {
             let reach = rosters.charter().reach;
+            let Schedule { period_ms, phase_ms } = rosters.schedule();
+            let entry = (self.pinned)(reach).map(|(public_key, first_epoch)| ReachJson {
+                reach,
+                public_key,
+                period_ms,
+                phase_ms,
+                first_epoch,
+            });
             let why = failed.remove(&reach).and_then(|it| it.why);
             let (open, ended, charter) = (self.open.clone(), self.ended.clone(), file.clone());
             let attempt = move || {
@@ -120,7 +135,7 @@ impl<T: Send + 'static> Opener<T> {
             {
                 lock(&self.ended.0).push((reach, Err(error.into())));
             }
-            self.unopened.insert(reach, Unopened { charter, is_under_way: true, why });
+            self.unopened.insert(reach, Unopened { charter, is_under_way: true, why, entry });
         }
     }
 
@@ -178,6 +193,9 @@ impl<T: Send + 'static> Opener<T> {
         for archive in archives {
             archive.set_process_warnings("charters", self.warnings());
             archive.set_unopened_reaches(unopened.clone());
+            archive.set_unavailable_reaches(
+                self.unopened.values().filter_map(|it| it.entry).collect(),
+            );
         }
         let is_owed = |it: &ReachId| {
             self.unopened.contains_key(it) || self.data_dir.join(it.to_string()).exists()

@@ -27,7 +27,12 @@ pub type Serve<'a> = &'a dyn Fn(&[Served]);
 impl Reaches {
     pub fn open(plan: &Plan, own: Option<NodeKey>, scheduler: &Arc<Scheduler>) -> Result<Self> {
         let (copy, scheduler) = (plan.clone(), Arc::clone(scheduler));
-        let mut opener = Opener::new(&plan.data_dir, move |file, rosters| {
+        let identity = plan.identity.clone();
+        let pinned = move |reach| {
+            let path = crate::keys::pin_path(&identity, reach);
+            crate::keys::load_pin(&path).ok()?.zip(crate::keys::load_first_epoch(&path))
+        };
+        let mut opener = Opener::new(&plan.data_dir, pinned, move |file, rosters| {
             own.iter().try_for_each(|it| member::check(copy.home(), it, &rosters))?;
             copy.open(file, rosters, &scheduler)
         });

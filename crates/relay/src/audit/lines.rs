@@ -4,7 +4,7 @@ use std::io::{self, BufRead, Read};
 use std::ops::Range;
 
 use basin_archive::wire::text::Text;
-use basin_archive::wire::{OutcomeJson, PageJson};
+use basin_archive::wire::{DatumName, OutcomeJson, PageJson};
 use basin_reading::{GroupKey, Page, Reading, SignedPage, SignedReading};
 use serde::Deserialize;
 use serde_json::Value;
@@ -76,7 +76,7 @@ fn parse(line: &[u8], key: &GroupKey) -> Result<Option<Line>, Flaw> {
         return Ok(None);
     }
     if let Some(reading) = bare_reading(line) {
-        return Ok(Some(Line::Outcome(reading.into())));
+        return Ok(Some(Line::Outcome(reading)));
     }
     let malformed = |error: serde_json::Error| Flaw::Malformed(error.to_string());
     let fields: Value = serde_json::from_slice(line).map_err(malformed)?;
@@ -93,8 +93,8 @@ fn parse(line: &[u8], key: &GroupKey) -> Result<Option<Line>, Flaw> {
     Ok(Some(Line::Page { digest: page.digest(), page: page.into() }))
 }
 
-/// Nearly every line has a reading's six fields, once each, and no other. That needs only one parse.
-fn bare_reading(line: &[u8]) -> Option<SignedReading> {
+/// Nearly every line has a reading's six fields and perhaps its datum, once each, and no other. That needs only one parse.
+fn bare_reading(line: &[u8]) -> Option<OutcomeJson> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Bare<'a> {
@@ -104,13 +104,14 @@ fn bare_reading(line: &[u8]) -> Option<SignedReading> {
         status: &'a str,
         level_mm: i32,
         signature: &'a str,
+        datum: Option<DatumName>,
     }
     let object = str::from_utf8(line).ok().filter(|it| it.starts_with('{'))?;
-    let Bare { reach, epoch, time_ms, status, level_mm, signature } =
+    let Bare { reach, epoch, time_ms, status, level_mm, signature, datum } =
         serde_json::from_str(object).ok()?;
     let reading = Reading { reach: Text::from_text(reach)?, epoch, time_ms, level_mm };
-    (status == "signed")
-        .then_some(SignedReading { reading, signature: Text::from_text(signature)? })
+    let signed = SignedReading { reading, signature: Text::from_text(signature)? };
+    (status == "signed").then_some(OutcomeJson { datum, ..signed.into() })
 }
 
 /// Refuses JSON that Basin's parser and another could read differently. Some ignore the case of a

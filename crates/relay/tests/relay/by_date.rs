@@ -190,3 +190,19 @@ async fn a_stepped_history_has_just_the_first_reading_of_each_step_or_is_refused
     }
     assert_eq!(refusals, 14);
 }
+
+#[tokio::test]
+async fn a_coverage_is_refused_if_it_would_answer_another_question() {
+    let node = relay();
+    for (query, status) in [
+        ("crs=CRS84", 200),
+        ("crs=http://www.opengis.net/def/crs/OGC/1.3/CRS84&step=60", 200),
+        ("crs=EPSG:4326", 400),
+        ("dateTime=2001-01-01", 400),
+        ("coords=POINT(1%202)", 400),
+    ] {
+        let span = format!("datetime={}/{}", time(FIRST), time(FIRST + 15));
+        let path = format!("/v1/edr/collections/levels/locations/r07?{span}&{query}");
+        assert_eq!(client().get(&node.member.http, &path).await.unwrap().status, status, "{query}");
+    }
+}

@@ -8,7 +8,7 @@ use std::time::Duration;
 use basin_archive::wire::{ErrorJson, OutcomeJson, RosterJson};
 use basin_archive::{Limits, Status, now_ms};
 use basin_protocol::roster::Change;
-use basin_reading::{Outcome, Schedule};
+use basin_reading::{Outcome, Page, Schedule};
 use tokio::time::timeout;
 
 use crate::api::get;
@@ -455,20 +455,31 @@ async fn a_leaver_copies_old_history_no_faster_than_it_is_told() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "healthy without its history")]
-async fn known_issue_an_emptied_witness_that_copies_nothing_is_not_healthy() {
+async fn a_metered_station_asks_for_patience_and_calls_no_paged_epoch_unknown() {
     let group = Group::unhurried();
-    let node = Node::keyed(11, &group, group.now() - 1000);
-    node.record(&[group.reading(group.now() - 1)]);
+    let (first, now) = (group.now() - 2 * Page::EPOCHS, group.now());
+    let (mut node, history) = (Node::keyed(11, &group, first), group.history(first..now, &[]));
+    node.record(&history.outcomes[Page::EPOCHS as usize..]);
+    node.archive.record_page(&history.pages[1]).unwrap();
     node.archive.publish_status(Status {
         caught_up: true,
         copies_no_history: true,
         ..Status::default()
     });
-    assert!(
-        !(node.archive.lacks_old_history() && node.archive.is_healthy()),
-        "healthy without its history"
-    );
+    node.serve();
+    let ask = async |leaf: String| {
+        let answer =
+            client().get(&node.member.http, &format!("/v1/reaches/r07/{leaf}")).await.unwrap();
+        (answer.status, answer.headers.contains_key("retry-after"))
+    };
+    let old = || [format!("epochs/{first}"), format!("epochs?from={first}&to={}", now - 1)];
+    for leaf in old() {
+        assert_eq!(ask(leaf).await, (503, true));
+    }
+    node.hold(&history);
+    for leaf in old() {
+        assert_eq!(ask(leaf).await, (200, false));
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,161 @@
+//! A station that is cut off keeps its record, sends it afterwards, and never signs an epoch twice (A9).
+#![cfg(test)]
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use basin_adversary::sim::{Loss, NodeId, Plan, World};
+use basin_protocol::wire::{LateReports, Message, ToWitness};
+use basin_reading::Epoch;
+
+const STATION: NodeId = 0;
+const MINUTE_EPOCHS: u64 = 12;
+
+/// The levels that the station has signed, whether or not they arrived, and those that it sent late.
+#[derive(Default)]
+struct Signed {
+    all: BTreeMap<Epoch, i32>,
+    late: BTreeMap<Epoch, i32>,
+    late_bytes: BTreeMap<Epoch, usize>,
+}
+
+/// It fails as soon as the station signs a second level for an epoch.
+fn watch(world: &mut World) -> Rc<RefCell<Signed>> {
+    let (signed, schedule) = (Rc::new(RefCell::new(Signed::default())), world.charter.schedule);
+    let sink = signed.clone();
+    world.lose(move |letter, message| {
+        let mut signed = sink.borrow_mut();
+        let bytes = message.encode().len();
+        let reports = match message {
+            _ if letter.from != STATION => Vec::new(),
+            Message::ToWitness(ToWitness::Report { epoch, report, .. }) => vec![(epoch, report)],
+            Message::LateReports(late) => {
+                assert!(late.is_well_formed(schedule));
+                signed.late.extend(late.reports.iter().map(|(epoch, it)| (*epoch, it.level_mm)));
+                *signed.late_bytes.entry(schedule.epoch_at(letter.sent_ms)).or_default() += bytes;
+                late.reports
+            }
+            _ => Vec::new(),
+        };
+        for (epoch, report) in reports {
+            let first_mm = *signed.all.entry(epoch).or_insert(report.level_mm);
+            assert_eq!(first_mm, report.level_mm, "it signs epoch {epoch} twice");
+        }
+        false
+    });
+    signed
+}
+
+fn cut_off(world: &mut World) {
+    world.partition(&[STATION], &world.founding_witnesses());
+}
+
+fn reconnect(world: &mut World) {
+    world.mend(&[STATION], &world.founding_witnesses());
+}
+
+/// Its gauge never gives one level twice, so a second sample of an epoch shows.
+fn restless_world() -> World {
+    let (mut world, count) = (World::signing(Plan::of(6, 4)), Cell::new(1000));
+    world.set_gauge(STATION, move |_| Some(count.replace(count.get() + 1)));
+    world
+}
+
+#[test]
+fn a_report_of_each_minute_and_each_crest_outlast_an_outage_with_power_cuts() {
+    let mut world = World::signing(Plan::of(6, 4));
+    let (signed, first) = (watch(&mut world), world.run_epochs(2).end);
+    let crests = [(first + 40, 7000), (first + 333, 5000), (first + 800, 6000)];
+    let level_mm = move |epoch| crests.iter().find(|it| it.0 == epoch).map_or(1000, |it| it.1);
+    world.set_gauge(STATION, move |epoch| Some(level_mm(epoch)));
+    cut_off(&mut world);
+    for _ in 0..3 {
+        world.run_epochs(300);
+        world.restart(STATION);
+    }
+    let end = world.run_epochs(30).end;
+    reconnect(&mut world);
+    let drained = world.run_epochs(30).end;
+    world.run_epochs(20);
+
+    let signed = signed.borrow();
+    assert!(crests.iter().all(|(epoch, mm)| signed.late.get(epoch) == Some(mm)));
+    assert!(signed.late.iter().all(|(epoch, mm)| level_mm(*epoch) == *mm));
+    let minute = |epoch| LateReports::minute_of(world.charter.schedule, epoch);
+    for wanted in minute(first + MINUTE_EPOCHS)..minute(end) {
+        assert!(signed.late.keys().any(|it| minute(*it) == wanted), "minute {wanted} is lacking");
+    }
+    assert!(signed.late_bytes.values().all(|bytes| *bytes <= 4 * 1000), "{:?}", signed.late_bytes);
+    assert!(signed.late_bytes.keys().all(|epoch| *epoch < drained), "it goes on sending");
+}
+
+#[test]
+fn it_forgets_nothing_until_a_quorum_of_witnesses_have_saved_it() {
+    let mut world = restless_world();
+    let (signed, witnesses) = (watch(&mut world), world.founding_witnesses());
+    cut_off(&mut world);
+    world.run_epochs(10 * MINUTE_EPOCHS);
+    reconnect(&mut world);
+    let is_deaf = Rc::new(Cell::new(true));
+    let deaf = is_deaf.clone();
+    world.lose(move |letter, message| {
+        deaf.get()
+            && witnesses[..2].contains(&letter.to)
+            && matches!(message, Message::LateReports(_))
+    });
+    world.run_epochs(20);
+    world.restart(STATION);
+    world.run_epochs(20);
+    assert!((1..=LateReports::MAX_REPORTS).contains(&signed.borrow().late.len()));
+    is_deaf.set(false);
+    world.run_epochs(20);
+    assert!(signed.borrow().late.len() >= 19);
+}
+
+#[test]
+fn a_healthy_station_sends_no_record() {
+    let mut world = restless_world();
+    let signed = watch(&mut world);
+    world.run_epochs(3 * MINUTE_EPOCHS);
+    assert!(signed.borrow().late.is_empty() && !signed.borrow().all.is_empty());
+}
+
+const WRONG_MS: i64 = 300_000;
+
+/// It starts again in the past, is cut off, and so measures epochs that it has reported.
+#[test]
+fn a_slow_clock_on_an_old_disk_makes_no_second_report() {
+    for loss in [None, Some(Loss::PutBack), Some(Loss::Snapshot)] {
+        let mut world = restless_world();
+        let (signed, old) = (watch(&mut world), world.node(STATION).disk.clone());
+        world.run_epochs(80);
+        cut_off(&mut world);
+        world.crash(STATION);
+        world.set_clock(STATION, -WRONG_MS);
+        match loss {
+            Some(loss) => world.restart_after(STATION, loss, old),
+            None => world.restart(STATION),
+        }
+        world.run_epochs(90);
+        world.set_clock(STATION, 0);
+        reconnect(&mut world);
+        world.run_epochs(30);
+        assert!(!signed.borrow().late.is_empty(), "{loss:?}");
+    }
+}
+
+/// The epochs that it has measured while it was cut off come again.
+#[test]
+fn a_fast_clock_makes_no_second_report() {
+    let mut world = restless_world();
+    let signed = watch(&mut world);
+    cut_off(&mut world);
+    world.run_epochs(24);
+    world.set_clock(STATION, WRONG_MS);
+    world.run_epochs(30);
+    world.set_clock(STATION, 0);
+    reconnect(&mut world);
+    world.run_epochs(120);
+    assert!(!signed.borrow().late.is_empty());
+}

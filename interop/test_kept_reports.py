@@ -1,0 +1,89 @@
+"""Reports that have no other copy: a cut-off station's record, and a witness's spares."""
+
+import csv
+import io
+import json
+import subprocess
+import time
+from pathlib import Path
+
+from support.basin import SmallBasin, small_basin
+from support.system import BASIN, get, get_json, wait_for
+
+DAY_FILES = 24
+FILE_BYTES = 720 * 3 * 72
+
+
+def test_the_crest_of_an_outage_reaches_the_relay_though_the_stations_crash(tmp_path: Path) -> None:
+    with small_basin(tmp_path, period_ms=1000) as basin:
+        level = tmp_path / "level"
+        level.write_text("1000")
+        command = ["sh", "-c", f"echo $(cat {level}) $(date -u +%FT%TZ)"]
+        settings = "scale_mm = 1.0\noffset_mm = 0\nvalid = [0.0, 9000.0]\nevery_ms = 500\n"
+        basin.use_sensor(f'[sensor]\nkind = "command"\ncommand = {json.dumps(command)}\n{settings}')
+        basin.up()
+        basin.kill("w1")
+        # By then no station may report, since nobody bears its clock out.
+        time.sleep(8)
+        level.write_text("7000")
+        time.sleep(3)
+        level.write_text("1000")
+        time.sleep(2)
+        for station in ["r01-s01", "r01-s02"]:
+            basin.kill(station)
+            basin.start(station)
+        basin.start("w1")
+
+        def crests() -> list[dict[str, str]]:
+            listed = subprocess.run([BASIN, "reports", basin.directory], capture_output=True)
+            rows = csv.DictReader(io.StringIO(listed.stdout.decode()))
+            high = [it for it in rows if it["level_mm"] == "7000"]
+            return high if len({it["station"] for it in high}) == 3 else []
+
+        epoch = wait_for("every station's crest", crests)[0]["epoch"]
+        served = get_json(basin.url(f"/v1/reaches/r01/epochs/{epoch}/reports"))
+        assert "level_mm" not in served and served["reports"][0]["level_mm"] == 7000
+
+
+def report_files(basin: SmallBasin, name: str) -> list[Path]:
+    return sorted(basin.config_file(name).parent.glob("data/r01/reports/*.reports"))
+
+
+def test_a_witness_deletes_old_reports_only_on_the_receipts_of_all_its_relays(
+    tmp_path: Path,
+) -> None:
+    with small_basin(tmp_path, relays=2, period_ms=500, delta_ms=35) as basin:
+        basin.up()
+        pins = basin.config_file("w1").with_name("identity.relay-keys")
+        wait_for("both keys", lambda: pins.read_text().count("=") == 2)
+        newest = wait_for("reports", lambda: report_files(basin, "w1"))[-1]
+        old = newest.with_name(f"v2-{int(newest.stem[3:]) - 40 * DAY_FILES:010}.reports")
+
+        def restart_with_an_old_file() -> None:
+            basin.kill("w1")
+            old.write_bytes(bytes(FILE_BYTES))
+            basin.start("w1")
+
+        def assert_it_is_kept() -> None:
+            status = basin.url("/v1/reaches/r01/status", "w1")
+            wait_for("its warning", lambda: "pile up" in str(get_json(status)["warnings"]))
+            get(basin.url(f"/v1/reaches/r01/reports/held?copied_before={2**60}", "w1"))
+            time.sleep(3)
+            assert old.exists()
+
+        basin.kill("relay2")
+        restart_with_an_old_file()
+        assert_it_is_kept()
+
+        key = next(basin.config_file("relay2").parent.rglob("receipts.key"))
+        own = key.rename(tmp_path / "receipts.key")
+        basin.start("relay2")
+        restart_with_an_old_file()
+        assert_it_is_kept()
+
+        basin.kill("relay2")
+        own.replace(key)
+        basin.start("relay2")
+        restart_with_an_old_file()
+        wait_for("its deletion", lambda: not old.exists())
+        assert newest.exists()
