@@ -22,7 +22,8 @@ use crate::retention::Retention;
 use crate::rosters::Chain;
 use crate::scrub::ReadingBack;
 use crate::standing::Standing;
-use crate::store::{Durability, MissedProofs, Runs};
+use crate::store::{Durability, MissedProofs};
+use crate::undecided::Undecided;
 use crate::wire::{DatumName, MAX_PROOFS_PER_ANSWER, OutcomeJson, PageJson};
 use crate::{Conflict, DiskSpace, MissedRun, Pages, Store, StoreError, lock};
 
@@ -79,8 +80,7 @@ struct Shared {
     schedule: Schedule,
     store: Store,
     pages: Pages,
-    /// What the pages that have been read list so. A long outage leaves hundreds of them.
-    undecided: Mutex<Runs>,
+    undecided: Mutex<Undecided>,
     /// Held while outcomes or a page are recorded, so that no `missed` slips in under a page.
     recording: Mutex<()>,
     keyed: Mutex<Option<Keyed>>,
@@ -301,23 +301,6 @@ impl Archive {
         self.0.store.newest_gap(epochs)
     }
 
-    /// The newest gap that ought to be filled: one that no page lists as undecided (K8).
-    pub fn newest_owed(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
-        let (first, mut last) = epochs.into_inner();
-        loop {
-            let gap = self.newest_gap(first..=last)?;
-            last = lock(&self.0.undecided).greatest_absent(first..=gap)?;
-            if last == gap {
-                let listed = self.page(gap).map(|it| it.page.undecided).unwrap_or_default();
-                if !listed.contains(&gap) {
-                    return Some(gap);
-                }
-                let mut undecided = lock(&self.0.undecided);
-                listed.into_iter().for_each(|epoch| undecided.insert(epoch..=epoch));
-            }
-        }
-    }
-
     /// The newest epoch of the range that has an outcome.
     pub fn newest(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
         self.0.store.newest(epochs)
@@ -464,7 +447,9 @@ impl Archive {
     /// It reads no reports.
     pub fn json_without_bound(&self, epoch: Epoch, outcome: Option<Outcome>) -> OutcomeJson {
         let datum = outcome.and_then(Outcome::level_mm).and_then(|_| self.datum_at(epoch));
-        OutcomeJson { datum, ..OutcomeJson::new(self.reach(), self.schedule(), epoch, outcome) }
+        let undecided = outcome.is_none() && self.is_undecided(epoch);
+        let plain = OutcomeJson::new(self.reach(), self.schedule(), epoch, outcome);
+        OutcomeJson { datum, undecided, ..plain }
     }
 
     pub fn datum_at(&self, epoch: Epoch) -> Option<DatumName> {
@@ -515,6 +500,10 @@ impl Archive {
 
     pub(crate) fn unlisted(&self) -> &Mutex<BTreeSet<Epoch>> {
         &self.0.unlisted
+    }
+
+    pub(crate) fn undecided(&self) -> &Mutex<Undecided> {
+        &self.0.undecided
     }
 
     pub(crate) fn standing(&self) -> &Standing {

@@ -18,6 +18,7 @@ mod rosters;
 mod scrub;
 mod standing;
 mod store;
+mod undecided;
 pub mod wire;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};

@@ -168,6 +168,9 @@ pub struct OutcomeJson {
     pub time_ms: u64,
     #[serde(flatten)]
     pub verdict: Verdict,
+    /// The epoch is `unknown`, but closed, so a client need not wait for it. An outcome may still replace it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub undecided: bool,
     /// A relay's word for how far the level can be from the honest range. The epoch's reports prove it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bound_mm: Option<u32>,
@@ -213,6 +216,7 @@ impl OutcomeJson {
             epoch,
             time_ms: schedule.tick_ms(epoch),
             verdict,
+            undecided: false,
             bound_mm: None,
             datum: None,
         }
@@ -234,6 +238,7 @@ impl From<SignedReading> for OutcomeJson {
             epoch,
             time_ms,
             verdict: Verdict::Signed { level_mm, signature },
+            undecided: false,
             bound_mm: None,
             datum: None,
         }
@@ -353,7 +358,7 @@ impl From<PresentJson> for SignedPresent {
 }
 
 /// An amendment or a proof as the protocol encodes it, written as one string of base64.
-/// `/rosters` and `/proofs/missed` answer with arrays of these.
+/// `/rosters`, `/proofs/missed` and `/proofs/undecided` answer with arrays of these.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Encoded(#[serde(with = "text")] pub Bytes);
 

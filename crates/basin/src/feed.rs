@@ -41,7 +41,7 @@ pub struct Arrival {
 
 impl fmt::Display for Arrival {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let OutcomeJson { reach, epoch, time_ms, verdict, .. } = self.outcome;
+        let OutcomeJson { reach, epoch, time_ms, verdict, undecided, .. } = self.outcome;
         write!(f, "{}  {reach}  epoch {epoch}  ", show::time(time_ms))?;
         match verdict {
             Verdict::Signed { level_mm, .. } => {
@@ -49,6 +49,7 @@ impl fmt::Display for Arrival {
                 write!(f, "{level:>8}  signed, verified after {latency}")
             }
             Verdict::Missed => write!(f, "missed, says {}", self.server),
+            Verdict::Unknown if undecided => write!(f, "undecided, says {}", self.server),
             Verdict::Unknown => write!(f, "unknown to {}", self.server),
         }
     }

@@ -218,6 +218,8 @@ pub enum Publication {
     Key { key: GroupKey, first_epoch: Epoch, proof: Bytes },
     /// Each replaces the last. It proves itself by the group key.
     Voucher(Arc<SignedVoucher>),
+    /// These epochs are closed as undecided, but for those that have an outcome (C3).
+    Undecided { epochs: RangeInclusive<Epoch>, proof: Bytes },
 }
 
 /// Somebody whom a node admits.

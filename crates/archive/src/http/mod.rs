@@ -259,6 +259,7 @@ fn router(api: Arc<Api>, further_routes: Router) -> Router {
         .route("/v1/reaches/{reach}/proofs/key", get(proofs::key))
         .route("/v1/reaches/{reach}/proofs/roster", get(proofs::roster))
         .route("/v1/reaches/{reach}/proofs/missed", get(proofs::missed))
+        .route("/v1/reaches/{reach}/proofs/undecided", get(proofs::undecided))
         .route("/v1/reaches/{reach}/proofs/confirmations/{slot}", get(proofs::confirmations))
         .route("/v1/reaches/{reach}/proofs/evidence", get(proofs::evidence))
         .route("/v1/reaches/{reach}/stream", get(stream::of_reach).options(stream::preflight))

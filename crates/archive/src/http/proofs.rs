@@ -1,5 +1,5 @@
 //! What lets a client believe no server: pages, amendments, and the proofs of the key, of
-//! missed epochs and of who holds a share.
+//! missed and undecided epochs, and of who holds a share.
 
 use std::sync::Arc;
 
@@ -63,6 +63,11 @@ pub async fn missed(Reach(archive): Reach, Params(span): Params<Span>) -> Answer
         archive.missed_proofs(first.max(last.saturating_sub(MAX_EPOCHS_PER_ANSWER - 1))..=last);
     let proofs: Vec<_> = proofs.into_iter().take(MAX_PROOFS_PER_ANSWER).map(Encoded).collect();
     Ok(Cache::Never.on(Json(proofs)))
+}
+
+pub async fn undecided(Reach(archive): Reach, Params(span): Params<Span>) -> Answer {
+    let proofs = archive.undecided_proofs(span.epochs()?).into_iter().take(MAX_PROOFS_PER_ANSWER);
+    Ok(Cache::Never.on(Json(Vec::from_iter(proofs.map(Encoded)))))
 }
 
 pub async fn confirmations(

@@ -270,7 +270,15 @@ impl Row {
         let reach = self.needed("reach")?.to_lowercase().parse()?;
         let (epoch, bound_mm) = (self.number("epoch")?, self.optional("bound_mm")?);
         let datum = self.text("datum").map(DatumName::from_cell).transpose().context("`datum`")?;
-        Ok(OutcomeJson { reach, epoch, time_ms: self.time_ms()?, verdict, bound_mm, datum })
+        Ok(OutcomeJson {
+            reach,
+            epoch,
+            time_ms: self.time_ms()?,
+            verdict,
+            undecided: false,
+            bound_mm,
+            datum,
+        })
     }
 
     fn outcome(&self) -> Result<OutcomeJson> {

@@ -15,6 +15,8 @@ use crate::audit::is_page_due;
 pub struct Stretch {
     epochs: RangeInclusive<Epoch>,
     outcomes: BTreeMap<Epoch, Outcome>,
+    /// The epochs that a server has called so.
+    undecided: BTreeSet<Epoch>,
     /// By first epoch.
     pub pages: BTreeMap<Epoch, SignedPage>,
     /// The servers that have answered for it.
@@ -38,8 +40,8 @@ impl Lines {
 
 impl Stretch {
     pub fn new(epochs: RangeInclusive<Epoch>) -> Self {
-        let (outcomes, pages, answered) = Default::default();
-        Self { epochs, outcomes, pages, answered }
+        let (outcomes, undecided, pages, answered) = Default::default();
+        Self { epochs, outcomes, undecided, pages, answered }
     }
 
     /// Takes one server's genuine pages, and its outcomes up to the first forgery.
@@ -59,10 +61,13 @@ impl Stretch {
             }
         }
         let (mut news, mut readings) = (Vec::new(), Vec::new());
-        for OutcomeJson { epoch, verdict, .. } in claims.into_iter().take(STRETCH_EPOCHS as usize) {
+        for OutcomeJson { epoch, verdict, undecided, .. } in
+            claims.into_iter().take(STRETCH_EPOCHS as usize)
+        {
             if !self.epochs.contains(&epoch) || self.is_signed(epoch) {
                 continue;
             }
+            self.undecided.extend(undecided.then_some(epoch));
             let outcome = match verdict {
                 Verdict::Signed { level_mm, signature } => Outcome::Signed { level_mm, signature },
                 Verdict::Missed => Outcome::Missed,
@@ -85,7 +90,10 @@ impl Stretch {
 
     /// Each page follows its last epoch.
     pub fn lines(&self, export: &Export) -> Lines {
-        let json = |it| OutcomeJson::new(export.reach, export.schedule, it, self.outcome(it));
+        let json = |it| OutcomeJson {
+            undecided: self.is_undecided(it),
+            ..OutcomeJson::new(export.reach, export.schedule, it, self.outcome(it))
+        };
         let mut lines = Lines::default();
         for epochs in self.page_epochs() {
             let outcomes = Vec::from_iter(epochs.clone().map(json));
@@ -119,6 +127,13 @@ impl Stretch {
 
     fn is_signed(&self, epoch: Epoch) -> bool {
         matches!(self.outcomes.get(&epoch), Some(Outcome::Signed { .. }))
+    }
+
+    /// Under a page, only the page can mark an epoch undecided.
+    fn is_undecided(&self, epoch: Epoch) -> bool {
+        let is_listed = |page: &Page| page.undecided.contains(&epoch);
+        self.outcome(epoch).is_none()
+            && self.page_of(epoch).map_or(self.undecided.contains(&epoch), is_listed)
     }
 
     pub fn newest_signed(&self) -> Option<Epoch> {

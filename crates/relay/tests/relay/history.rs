@@ -278,7 +278,8 @@ async fn k8_an_export_is_whole_without_an_undecided_epoch_and_takes_no_servers_w
         let (result, lines) = export(&group, &[server]).await;
         result.unwrap();
         let proved = outcome.filter(|it| it.level_mm().is_some());
-        assert_eq!(lines[9], json!(OutcomeJson::new(REACH, group.schedule, first + 9, proved)));
+        let line = OutcomeJson::new(REACH, group.schedule, first + 9, proved);
+        assert_eq!(lines[9], json!(OutcomeJson { undecided: proved.is_none(), ..line }));
         assert_eq!(verdict_on(&lines).unwrap().undecided, [first + 9]);
     }
 }
