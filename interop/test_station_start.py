@@ -1,9 +1,11 @@
-"""A station that starts asks its relays for rosters before it hears the witnesses."""
+"""How a station starts: it asks its relays for rosters first, and never goes on from a snapshot."""
 
 import re
 import socket
 import time
 from pathlib import Path
+
+import pytest
 
 from support.basin import small_basin
 from support.system import PATIENCE_S, get_json, wait_for
@@ -32,3 +34,27 @@ def test_a_station_asks_its_relay_first_and_goes_on_if_that_hangs(tmp_path: Path
         relay.settimeout(PATIENCE_S)
         with relay.accept()[0] as asked:
             assert asked.recv(4096).startswith(b"GET /v1/reaches/r01/rosters?after=0")
+
+
+def test_stations_that_are_resumed_from_a_snapshot_give_no_share_and_exit(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    device = tmp_path / "vmclock"
+    device.write_bytes(bytes(112))
+    with small_basin(tmp_path) as basin:
+        basin.up()
+        copies = ["r01-s01", "r01-s02"]
+        monkeypatch.setenv("BASIN_VMCLOCK", str(device))
+        for name in copies:
+            basin.kill(name)
+            basin.start(name)
+        wait_for("their shares", lambda: basin.next_outcome()["status"] == "signed")
+        pids, before = basin.pids(copies), basin.latest()["epoch"]
+        with device.open("r+b") as file:
+            file.write(bytes(104) + (1).to_bytes(8, "little"))
+        open_then = basin.reach().epoch_at(time.time() * 1000)
+        wait_for("their end", lambda: not any(Path(f"/proc/{it}/cwd").exists() for it in pids))
+        assert before <= basin.latest()["epoch"] <= open_then
+        for name in copies:
+            basin.start(name)
+        wait_for("a new reading", lambda: basin.latest()["epoch"] > open_then)

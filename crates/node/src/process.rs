@@ -1,6 +1,7 @@
 //! What a daemon owes the operating system: logs, signals, a data directory and a pid file.
 
 mod logging;
+mod original;
 
 use std::fs::{self, DirBuilder, File};
 use std::io;
@@ -18,6 +19,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::low_level::pipe;
 
 pub use self::logging::{flush_log, note, start_logging};
+pub(crate) use self::original::OriginalsRng;
 use crate::files;
 use crate::mail::Bell;
 

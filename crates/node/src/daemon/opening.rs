@@ -8,8 +8,8 @@ use basin_archive::Archive;
 use basin_protocol::roster::Rosters;
 use basin_protocol::statement::encode;
 use basin_protocol::{Identity, Role, Setup};
-use rand_core::OsRng;
 
+use crate::process::OriginalsRng;
 use crate::store::{Disk, Store};
 use crate::{clock, keys};
 
@@ -46,7 +46,7 @@ impl Opening {
             pinned_key: keys::load_pin(&pin_path)?,
             pinned_mark,
             saved,
-            entropy: Box::new(OsRng),
+            entropy: Box::new(OriginalsRng::open()),
             backfill_bytes_per_s,
             now: clock::now(),
         };

@@ -3,11 +3,14 @@
 use std::collections::BTreeMap;
 
 use basin_reading::NodeKey;
-use basin_threshold::{Nonce, Share, Sharing};
+use basin_threshold::{Nonce, Request, Share, Sharing};
+use rand_chacha::ChaCha20Rng;
+use rand_core::SeedableRng;
 
 use super::{Attempt, MAX_BLANKS_AN_EPOCH, Reply, Subject, Topic};
-use crate::machine::Entropy;
+use crate::machine::{Entropy, Now};
 use crate::offence::{Offence, require};
+use crate::statement::Digest;
 
 /// The most nonces that it holds for one coordinator.
 const MAX_NONCES: usize = 32;
@@ -26,15 +29,30 @@ struct Channel {
     /// How many it has given in this epoch, for readings and for pages. Neither uses up the other's.
     shares: usize,
     page_shares: usize,
+    last_request: Option<Request>,
 }
 
 #[derive(Default)]
 pub struct Signer {
     channels: BTreeMap<NodeKey, Channel>,
+    /// The wall clock and the monotonic clock, when the station last ran.
+    awake_ms: (u64, u64),
 }
 
 impl Signer {
+    /// A station wakes at every tick. After a longer gap it may be a copy of its memory, whose
+    /// original has used these nonces since (S3).
+    pub fn note_awake(&mut self, now: Now, period_ms: u64) {
+        if now.unix_ms.saturating_sub(self.awake_ms.0) > 2 * period_ms {
+            self.channels.clear();
+        }
+        self.awake_ms = (now.unix_ms, now.monotonic_ms);
+    }
+
     /// Offers a commitment, or repeats the offer that stands.
+    ///
+    /// A snapshot of a machine also restores its random source. So a nonce is hashed from its
+    /// purpose too, and a copy's nonces differ from its original's as soon as anything else does.
     pub fn offer(
         &mut self,
         coordinator: NodeKey,
@@ -42,10 +60,14 @@ impl Signer {
         share: &Share,
         entropy: &mut Entropy,
     ) -> Reply {
-        let offered = &mut self.channels.entry(coordinator).or_default().offered;
+        let Channel { offered, last_request, .. } = self.channels.entry(coordinator).or_default();
         let standing = offered.iter().find(|it| (it.topic, it.sharing) == (topic, sharing));
         let commitment = standing.map(|it| it.nonce.commitment()).unwrap_or_else(|| {
-            let nonce = Nonce::draw(share, entropy);
+            let mut random = [0; 32];
+            entropy.fill_bytes(&mut random);
+            let purpose = (coordinator, topic, sharing, self.awake_ms, last_request);
+            let Digest(seed) = Digest::of("nonce", &(random, purpose));
+            let nonce = Nonce::draw(share, &mut ChaCha20Rng::from_seed(seed));
             let commitment = nonce.commitment();
             offered.drain(..(offered.len() + 1).saturating_sub(MAX_NONCES));
             offered.push(Offered { topic, sharing, nonce });
@@ -80,8 +102,10 @@ impl Signer {
         let Some(at) = channel.offered.iter().position(is_named) else { return Ok(None) };
         let nonce = channel.offered.remove(at).nonce;
         *given += 1;
+        channel.last_request = Some(attempt.request);
         let signed = basin_threshold::sign(sharing, share, nonce, &subject.text, &attempt.request);
         let signed = signed.map_err(|_| Offence::BadRequest)?;
+        // This draw is also where a daemon finds out that it is a copy, before the share leaves.
         let next = self.offer(coordinator, (subject.topic, slot), share, entropy);
         Ok(Some(Reply { share: Some((attempt.number, signed)), ..next }))
     }

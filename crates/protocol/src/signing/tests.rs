@@ -12,6 +12,7 @@ use rand_core::SeedableRng;
 use super::*;
 use crate::fixture::{DELTA_MS, PERIOD_MS, attempt, rosters, station};
 use crate::machine::Entropy;
+use crate::machine::Now;
 use crate::offence::Offence;
 
 const COORDINATOR: NodeKey = NodeKey([9; 32]);
@@ -326,4 +327,30 @@ fn s7_only_winning_shares_erase_a_strike() {
     let mut memory = Memory { strikes: [(winner, 4), (other, 4)].into(), last_signed_with: 0 };
     (0..4).for_each(|_| memory.reward(&[winner]));
     assert_eq!(memory.strikes, [(other, 4)].into());
+}
+
+/// The next commitment of a signer whose random source always gives the same, as a snapshot's does.
+fn next_commitment(
+    coordinator: NodeKey,
+    subject: (Topic, u64),
+    clocks_ms: (u64, u64),
+) -> Commitment {
+    let (mut reach, (unix_ms, monotonic_ms)) = (Reach::new(), clocks_ms);
+    reach.signers[0].note_awake(Now { unix_ms, monotonic_ms }, 5000);
+    reach.signers[0].offer(coordinator, subject, &reach.shares[0], &mut reach.entropy).commitment
+}
+
+#[test]
+fn s3_a_copy_with_the_same_random_source_draws_other_nonces_for_other_purposes() {
+    let (other, first) = (NodeKey([0xee; 32]), (Topic::Reading(1), 0));
+    let commitments = [
+        next_commitment(COORDINATOR, first, (1, 1)),
+        next_commitment(other, first, (1, 1)),
+        next_commitment(COORDINATOR, (Topic::Reading(2), 0), (1, 1)),
+        next_commitment(COORDINATOR, (Topic::Reading(1), 1), (1, 1)),
+        next_commitment(COORDINATOR, first, (2, 1)),
+        next_commitment(COORDINATOR, first, (1, 2)),
+    ];
+    assert_eq!(commitments[0], next_commitment(COORDINATOR, first, (1, 1)));
+    assert_eq!(std::collections::BTreeSet::from(commitments).len(), commitments.len());
 }

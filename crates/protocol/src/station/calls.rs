@@ -11,7 +11,7 @@ use super::{Station, is_signable};
 use crate::history::Learned;
 use crate::machine::Action;
 use crate::offence::Offence;
-use crate::signing::{Call, Offer, Reply, Signer, Subject, Topic};
+use crate::signing::{Call, Offer, Reply, Subject, Topic};
 use crate::verdict::{Permit, Precommits, Proof};
 use crate::view::{Effect, View};
 use crate::wire::ToWitness;
@@ -141,14 +141,8 @@ impl Station {
         Ok(reply)
     }
 
-    /// It wakes at every tick. After a longer gap it may be a copy of its memory, whose original has
-    /// used these nonces since (S3).
     pub(super) fn note_awake(&mut self, view: View) {
-        let gap_ms = view.now.unix_ms.saturating_sub(self.awake_ms);
-        if gap_ms > 2 * view.known.rosters.schedule().period_ms {
-            self.signer = Signer::default();
-        }
-        self.awake_ms = view.now.unix_ms;
+        self.signer.note_awake(view.now, view.known.rosters.schedule().period_ms);
     }
 
     /// At each tick, it drops the calls and nonces that are of no more use.

@@ -70,7 +70,6 @@ pub struct Station {
     calls: Vec<PendingCall>,
     signer: Signer,
     /// When it was last known to be running.
-    awake_ms: u64,
     /// The page that it has last found true.
     page: Option<Subject>,
     holder: Holder,
@@ -101,7 +100,6 @@ impl Station {
             old_decides: OldDecides::load(saved),
             calls: Vec::new(),
             signer: Signer::default(),
-            awake_ms: 0,
             page: None,
             scorer: Scorer::default(),
             signed_in_time: SignedInTime::load(saved),
