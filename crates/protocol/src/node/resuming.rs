@@ -111,9 +111,9 @@ impl Node {
         of_log(turn, log.resume(self.now_ms, rosters));
     }
 
-    /// An honest peer's archive may still hold such a proof of `missed`, and its answer must count.
+    /// An honest peer's archive may still hold such a proof of `missed` or `undecided`, and its answer must count.
     pub(super) fn is_dropped_by_a_recovery(&self, proof: &Settled<Verdict>) -> bool {
-        proof.value == Verdict::Missed
+        proof.value.level_mm().is_none()
             && proof.span.first < self.known.log.state().orders.resumed_from
             && is_of_a_dropped_roster(proof, &self.known.rosters)
     }

@@ -15,6 +15,7 @@
 //!
 //! This file holds the states and their changes, and `voting.rs` answers [`Recovery::may_vote`].
 
+mod closing;
 mod greeting;
 mod lock_rounds;
 pub mod mark;

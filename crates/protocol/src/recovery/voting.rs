@@ -46,7 +46,7 @@ impl Recovery {
             .then_some(first)
     }
 
-    fn has_caught_up(&self, at: Situation, roster: &KnownRoster) -> bool {
+    pub(super) fn has_caught_up(&self, at: Situation, roster: &KnownRoster) -> bool {
         self.mark.standing == Standing::Marked
             && at.is_seated(roster)
             && self.has_heard_a_quorum(roster, Told::ThePresent)
@@ -136,7 +136,7 @@ impl Recovery {
 
     /// If several witnesses have old disks, only the stations may know the past. So it takes a quorum of
     /// those too, however long that takes. Liars may answer first, so everybody else has two periods to.
-    fn has_asked_around(&self, at: Situation, roster: &KnownRoster, told: Told) -> bool {
+    pub(super) fn has_asked_around(&self, at: Situation, roster: &KnownRoster, told: Told) -> bool {
         let in_force: &KnownRoster = at.rosters.in_force(at.now.unix_ms);
         let heard = |members: &[_]| self.greeting.count(members, told);
         if at.up_ms() < at.two_periods_ms() {
