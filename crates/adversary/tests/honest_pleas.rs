@@ -44,7 +44,9 @@ fn k2_a_station_that_misses_the_sharing_of_each_roster_gets_each_in_a_minute() {
 #[test]
 #[should_panic(expected = "a share took over a minute")]
 fn known_issue_a_second_station_that_misses_every_sharing_gets_each_in_a_minute() {
-    assert!(miss_sharings(&[5, 6]) <= SHARE_MS, "a share took over a minute");
+    let longest_ms = miss_sharings(&[5, 6]);
+    assert!(longest_ms <= 7 * SHARE_MS, "it waited {longest_ms} ms");
+    assert!(longest_ms <= SHARE_MS, "a share took over a minute");
 }
 
 /// Plans try the sharings in a fixed order, and three have too few live holders.

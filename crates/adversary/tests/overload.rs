@@ -167,7 +167,9 @@ fn b4_a_ceremony_gives_way_whatever_its_cause_and_however_often_it_is_proposed()
 #[should_panic(expected = "epochs are late")]
 fn known_issue_pleading_liars_make_no_epoch_late_on_a_fiftieth_of_a_processor() {
     assert_eq!(late_on_shared_processors(Strategy::Silent, 50, 0), 0, "silent liars do too");
-    assert_eq!(late_on_shared_processors(Strategy::Plead, 50, 0), 0, "epochs are late");
+    let late = late_on_shared_processors(Strategy::Plead, 50, 0);
+    assert!(late <= 3, "{late} of 12 are not on time");
+    assert_eq!(late, 0, "epochs are late");
 }
 
 /// As when 32 reaches are founded at once on six cores.

@@ -170,6 +170,22 @@ fn damaged_and_lost_volumes_become_gaps_that_can_be_filled() {
 }
 
 #[test]
+fn a_full_volume_that_is_cut_short_becomes_a_gap_that_can_be_filled() {
+    let (dir, _pages) = holding(0..5 * VOLUME_PAGES);
+    let (path, all) = (first_volume(dir.path()), START..=epoch_of(5 * VOLUME_PAGES) - 1);
+    fs::write(&path, &fs::read(&path).unwrap()[..300]).unwrap();
+    let pages = reopen(&dir);
+    assert_eq!(pages.pages(START..=epoch_of(VOLUME_PAGES) - 1), [page(0)]);
+    assert_eq!(pages.newest_unpaged(all.clone()), Some(epoch_of(VOLUME_PAGES) - 1));
+    (1..VOLUME_PAGES).for_each(|number| drop(pages.record(&page(number)).unwrap()));
+    for pages in [pages, reopen(&dir)] {
+        let volume = pages.pages(START..=epoch_of(VOLUME_PAGES) - 1);
+        assert_eq!(volume, Vec::from_iter((0..VOLUME_PAGES).map(page)));
+        assert_eq!(pages.newest_unpaged(all.clone()), None);
+    }
+}
+
+#[test]
 fn a_newer_format_is_refused_by_name() {
     let (dir, _pages) = holding([]);
     fs::write(dir.path().join("v3-0000000001.pages"), "").unwrap();

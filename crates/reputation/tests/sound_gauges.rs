@@ -173,5 +173,6 @@ fn known_issue_a_drift_that_makes_up_for_a_lag_is_flagged_within_an_hour() {
 #[should_panic(expected = "a sound gauge is flagged")]
 fn known_issue_a_gauge_at_which_a_crest_has_faded_is_not_flagged() {
     let off_mm = off_mm(|_| Some(24_750), |_| 25_000);
+    assert!(off_mm <= Some(250), "{off_mm:?} is more than the gauges differ");
     assert!(off_mm <= Some(Score::MAX_OFF_MM), "a sound gauge is flagged");
 }

@@ -195,13 +195,33 @@ fn a_crowd_on_a_full_link_is_mostly_served_in_three_epochs_and_stays_connected()
     assert!(basin.connections() <= stations * 5 / 4);
 }
 
-#[test]
-fn stations_whose_handshakes_failed_in_a_crowd_do_not_sit_out_their_wait() {
+/// Every handshake fails for 90 s. Returns how many stations are away after each of the next epochs.
+fn away_after_failed_handshakes<const EPOCHS: usize>() -> [usize; EPOCHS] {
     let mut basin = Basin { largest_packet_bytes: 100, ..Basin::new(10_000.0) };
     (0..18).for_each(|_| assert_eq!(basin.run_epoch().served, 0));
     basin.largest_packet_bytes = usize::MAX;
-    (0..3).for_each(|_| _ = basin.run_epoch());
-    assert!(basin.connections() >= REACHES * STATIONS * 99 / 100);
+    std::array::from_fn(|_| {
+        basin.run_epoch();
+        (REACHES * STATIONS).saturating_sub(basin.connections())
+    })
+}
+
+#[test]
+fn stations_whose_handshakes_failed_in_a_crowd_do_not_sit_out_their_wait() {
+    let away @ [_, second, third, fourth] = away_after_failed_handshakes();
+    let percent = REACHES * STATIONS / 100;
+    assert!(second <= 4 * percent && third <= percent && fourth == 0, "{away:?}");
+}
+
+/// A station is promised to be back in two epochs, but about five of the 600 need a third. Their waits are
+/// drawn without a seed, and now and then none is late, so there are several trials.
+#[test]
+#[should_panic(expected = "stations are still out")]
+fn known_issue_every_station_whose_handshakes_failed_in_a_crowd_is_back_in_two_epochs() {
+    for _ in 0..8 {
+        let [_, second] = away_after_failed_handshakes();
+        assert_eq!(second, 0, "stations are still out");
+    }
 }
 
 #[test]
@@ -209,5 +229,7 @@ fn stations_whose_handshakes_failed_in_a_crowd_do_not_sit_out_their_wait() {
 fn known_issue_a_crowd_is_back_in_two_epochs_on_a_link_that_carries_little_more_than_its_epochs() {
     let mut basin = Basin::new(30.0);
     (0..2).for_each(|_| _ = basin.run_epoch());
-    assert!(basin.run_epoch().served == REACHES * STATIONS, "stations are still out");
+    let served = basin.run_epoch().served;
+    assert!(served >= REACHES * STATIONS * 2 / 5, "only {served} are served");
+    assert_eq!(served, REACHES * STATIONS, "stations are still out");
 }
