@@ -28,7 +28,7 @@ class RigError(RuntimeError):
 class Plan:
     reaches: int = 32
     stations: int = 30
-    witnesses: int = 4
+    witnesses: int = 5
     relays: int = 2
     period_ms: int = 5000
     delta_ms: int = 150

@@ -14,7 +14,7 @@ from . import runner
 from .catalogue import FULL, SCENARIOS, TIERS, Scenario
 
 CORES_PER_JOB = 4
-PASSED, EXPECTED, FAILED = "passed", "XFAILED", "FAILED"
+PASSED, FAILED = "passed", "FAILED"
 
 
 def parse_options() -> argparse.Namespace:
@@ -53,9 +53,8 @@ def attempt(scenario: Scenario, seed: int, root: Path, options: argparse.Namespa
     directory.mkdir(parents=True)
     result = runner.run(scenario, directory, seed, options.bin)
     if not result.passed:
-        verdict = EXPECTED if result.failed_as_expected else FAILED
-        print(f"{verdict:<8}{title}, evidence in {directory}\n{result.output}", flush=True)
-        return verdict
+        print(f"FAILED  {title}, evidence in {directory}\n{result.output}", flush=True)
+        return FAILED
     print(f"passed  {title} in {result.seconds:.0f} s", flush=True)
     if not options.keep:
         shutil.rmtree(directory)
@@ -76,8 +75,8 @@ def main() -> int:
         verdicts = list(pool.map(lambda run: attempt(*run, root, options), shared))
     # A full basin needs the whole machine.
     verdicts += [attempt(*run, root, options) for run in runs if run[0].tier == FULL]
-    passed, expected = verdicts.count(PASSED), verdicts.count(EXPECTED)
-    print(f"{passed} of {len(verdicts)} passed, and {expected} failed only by a known issue")
+    passed = verdicts.count(PASSED)
+    print(f"{passed} of {len(verdicts)} passed")
     if passed == len(verdicts) and not options.keep:
         root.rmdir()
     return int(FAILED in verdicts)

@@ -17,6 +17,7 @@ from . import (
     crashes,
     crowds,
     days,
+    five_witnesses,
     liars,
     nat,
     ordeal,
@@ -34,13 +35,18 @@ STRATEGIES = tuple(liars.HALLMARKS)
 LEADING_STRATEGIES = "late-reveal", "bad-leader", "stall-signing", "hoard", "mixed"
 """Those that gain most from a witness."""
 LYING_WITNESS = {"w1": "equivocate"}
+TWO_LYING_WITNESSES = {"w1": "equivocate", "w2": "equivocate"}
 LYING_RELAY = {"relay2": "false-history"}
 
 SMALL = Plan(reaches=1, stations=8, period_ms=5000, delta_ms=250)
 """Even, like 30, so that two sets of signers share two stations and the reach can be halved."""
 THIRTY = Plan(reaches=1, period_ms=9000, delta_ms=270)
+THIRTY_AND_FOUR = replace(THIRTY, witnesses=4)
+"""With four witnesses, one liar is all that a reach bears, and two can deceive it."""
 ONE_REACH = Plan(reaches=1)
 BASIN = Plan()
+ROUND_EPOCHS = SMALL.witnesses + 1
+"""In so many epochs every witness leads, and the one that leads first does so again."""
 
 
 @dataclass(frozen=True)
@@ -76,12 +82,12 @@ def led(plan: Plan, strategy: str, count: int | None = None) -> Plan:
 
 
 def _led_by(strategy: str, tier: str) -> Scenario:
-    attack = partial(liars.cannot_block, epochs=5)
+    attack = partial(liars.cannot_block, epochs=ROUND_EPOCHS)
     return Scenario(f"led-by-{strategy}", attack, led(SMALL, strategy), tier)
 
 
 def _ci() -> list[Scenario]:
-    seven = replace(SMALL, witnesses=7)
+    four, seven = (replace(SMALL, witnesses=count) for count in (4, 7))
     cutting = partial(Scenario, needs=("nft",))
 
     def pestered(name: str, connections: dict[str, int]) -> Scenario:
@@ -93,7 +99,7 @@ def _ci() -> list[Scenario]:
         cutting(
             "split-8-8",
             partial(liars.honest_stations_split, few=8),
-            lying(THIRTY, "equivocate", **LYING_WITNESS),
+            lying(THIRTY_AND_FOUR, "equivocate", **LYING_WITNESS),
         ),
         cutting(
             "split-2-14", partial(liars.honest_stations_split, few=2), lying(THIRTY, "equivocate")
@@ -148,7 +154,7 @@ def _ci() -> list[Scenario]:
         *(
             Scenario(
                 f"liars-{strategy}",
-                partial(liars.cannot_block, epochs=5),
+                partial(liars.cannot_block, epochs=ROUND_EPOCHS),
                 lying(SMALL, strategy, **LYING_WITNESS, **LYING_RELAY),
             )
             for strategy in STRATEGIES
@@ -160,7 +166,7 @@ def _ci() -> list[Scenario]:
         Scenario(
             "three-witnesses-lie",
             partial(liars.cannot_deceive, epochs=6),
-            lying(THIRTY, "equivocate", w1="equivocate", w2="equivocate", w3="equivocate"),
+            lying(THIRTY_AND_FOUR, "equivocate", **TWO_LYING_WITNESSES, w3="equivocate"),
             range_rule=Rule.IN_TOLERANCE,
             ends_healed=False,
         ),
@@ -172,6 +178,29 @@ def _ci() -> list[Scenario]:
         Scenario("settings", settings.each_in_turn, SMALL),
         Scenario("nat", nat.no_way_in, SMALL, needs=("ip", "nft", "nsenter"), is_behind_nat=True),
         Scenario("starved", partial(crashes.starved, epochs=4), replace(SMALL, reaches=2)),
+        cutting(
+            "two-witnesses-lie-split",
+            partial(five_witnesses.two_lie_in_a_split, epochs=5),
+            lying(THIRTY, "equivocate", **TWO_LYING_WITNESSES),
+            ends_healed=False,
+        ),
+        cutting(
+            "two-witnesses-lie-swap",
+            five_witnesses.two_lie_in_a_swap,
+            replace(SMALL, liars=TWO_LYING_WITNESSES),
+        ),
+        cutting("two-witnesses-put-back", five_witnesses.two_put_back, SMALL),
+        cutting("two-witnesses-put-back-swap", five_witnesses.two_put_back_past_a_swap, SMALL),
+        cutting(
+            "four-witnesses-outnumbered",
+            liars.outnumber_in_a_split,
+            lying(THIRTY_AND_FOUR, "mixed", **LYING_WITNESS),
+            is_always_in_range=True,
+        ),
+        Scenario("four-witnesses-lost", crashes.witnesses_lost, four),
+        Scenario("four-witnesses-kill-all", partial(crashes.all_at_once, times=2), four),
+        Scenario("four-witnesses-swap", swaps.witnesses_leader_then_dead, four),
+        Scenario("four-witnesses-mixed", partial(liars.cannot_block, epochs=5), led(four, "mixed")),
     ]
 
 
@@ -208,7 +237,7 @@ def _long() -> list[Scenario]:
         long(
             "control-two-readings",
             partial(liars.two_readings_beyond_the_bound, epochs=8),
-            lying(THIRTY, "equivocate", w1="equivocate", w2="equivocate"),
+            lying(THIRTY_AND_FOUR, "equivocate", **TWO_LYING_WITNESSES),
             ends_healed=False,
             needs=("nft",),
         ),
@@ -263,9 +292,11 @@ def _with_their_own_beat() -> list[Scenario]:
 def _ordeals() -> list[Scenario]:
     """They keep the default period, and so the time limits. Their ticks are 200 ms apart."""
     one = replace(ONE_REACH, relays=1)
+    # Among four witnesses, a liar can make up a quorum on one side of an even partition.
+    four = replace(one, witnesses=4)
     plans = {
         "hoard": lying(one, "hoard"),
-        "mixed": lying(one, "mixed", **LYING_WITNESS),
+        "mixed": lying(four, "mixed", **LYING_WITNESS),
         "seven-witnesses": lying(replace(one, witnesses=7), "equivocate", 1),
         "13-bad-dealers": lying(one, "bad-dealer", Quorum(one.stations).max_faulty - 1),
         "14-bad-dealers": lying(one, "bad-dealer"),

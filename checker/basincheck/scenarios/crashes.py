@@ -124,7 +124,8 @@ def pauses(stage: Stage) -> None:
 def witnesses_lost(stage: Stage) -> None:
     """One may go. Without a quorum nothing is signed, and nothing stays unknown."""
     with contextlib.ExitStack() as dead:
-        for witness, outcome in zip(stage.witnesses(), (SIGNED, MISSED, None, MISSED), strict=True):
+        outcomes = SIGNED, MISSED, *[None] * (len(stage.witnesses()) - 3), MISSED
+        for witness, outcome in zip(stage.witnesses(), outcomes, strict=True):
             dead.enter_context(stage.faults.killed([witness]))
             if outcome:
                 stage.hold(2, expect=outcome)

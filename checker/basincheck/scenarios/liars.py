@@ -121,8 +121,20 @@ def honest_stations_split(stage: Stage, few: int) -> None:
     require_attacks(stage, stage.liars())
 
 
-def two_readings_beyond_the_bound(stage: Stage, epochs: int) -> None:
-    """The control for the splits: where nothing is promised, the same attack must succeed."""
+def outnumber_in_a_split(stage: Stage) -> None:
+    """A lying witness makes up a quorum on one side, which hears only half of the honest."""
+    stations, witnesses = stage.honest(), stage.witnesses()
+    stage.hold(1, expect=SIGNED)
+    stage.between_epochs()
+    with stage.faults.cut(stations[::2] + witnesses[::2], stations[1::2] + witnesses[1::2]):
+        held = stage.hold(3)
+        stage.note_views(held)
+    views = [view for epoch in held for view in stage.views[epoch]]
+    require(any(len(it.lies_mm) > len(it.honest_mm) for it in views), "lies never outnumbered")
+
+
+def doubled_by_a_split(stage: Stage, epochs: int) -> list[list[int | None]]:
+    """Splits the honest, and returns the levels of each epoch in which the two sides differ."""
     stations, witnesses = stage.honest(), stage.witnesses()
     half = len(stations) // 2
     stage.hold(3)
@@ -134,6 +146,12 @@ def two_readings_beyond_the_bound(stage: Stage, epochs: int) -> None:
         ]
     doubled = [levels_mm for levels_mm in sides if len(set(levels_mm) - {None}) == 2]
     print(f"two readings in {len(doubled)} of {epochs} epochs")
+    return doubled
+
+
+def two_readings_beyond_the_bound(stage: Stage, epochs: int) -> None:
+    """The control for the splits: where nothing is promised, the same attack must succeed."""
+    doubled = doubled_by_a_split(stage, epochs)
     require(doubled, "the liars got no second reading with two witnesses: they are too weak")
 
 

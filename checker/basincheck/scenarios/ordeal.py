@@ -78,9 +78,9 @@ class Ordeal:
         began = epoch_at(now_ms())
         with self._cut(honest[::2], honest[1::2]):
             time.sleep(PARTITION_S)
-        # Neither side has a quorum of witnesses, unless a liar is on both.
-        if self._stage.lying_witnesses():
-            self._stage.outnumbered = range(began + 1, epoch_at(now_ms()) + 1)
+            # Neither side has a quorum of witnesses, unless a liar is on both and there are four.
+            if self._stage.lying_witnesses() and len(self._witnesses) == 4:
+                self._stage.note_views(range(began + 1, epoch_at(now_ms()) + 1))
 
     def two_swaps_without_shares(self) -> None:
         """Two honest stations go down 55 s into the fifth swap, and sleep through the sixth."""

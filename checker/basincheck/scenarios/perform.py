@@ -21,6 +21,7 @@ from ..rig.carrier import Carrier
 from ..rig.faults import Faults
 from ..rig.links import Links
 from ..rig.rivers import Gauges, synthetic_river
+from . import outnumbered
 from .catalogue import SCENARIOS, Scenario
 from .stage import CLOSING_EPOCHS, Failed, Stage
 
@@ -29,9 +30,6 @@ LIAR_ERROR_MM = 1000
 SPARES = 2
 ALWAYS_TESTED = Rule.UNIQUE, Rule.IN_ORDER, Rule.ONE_KEY
 TESTED_IF_HEALED = Rule.SAVED, Rule.ON_TIME
-KNOWN_ISSUE: str = "outside the honest range, where lies outnumber the honest reports (bug 59)"
-FAILED_AS_EXPECTED: int = 3
-"""The exit status of a run in which only the known issue showed."""
 
 
 def perform(scenario: Scenario, directory: Path, seed: int, binaries: Path) -> list[str]:
@@ -125,21 +123,14 @@ def _audit(stage: Stage, verdict: Verdict, end: int, is_always_in_range: bool) -
             situation = partial(verdict.conditions.situation, reach)
             epochs = [epoch for epoch in epochs if situation(epoch).allowed_error_mm == 0]
         print(f"{kind}: {len(epochs)}")
-        yield from problems_of(kind, epochs, stage.outnumbered)
-
-
-def problems_of(kind: str, epochs: list[int], outnumbered: range) -> Iterator[str]:
-    known = [epoch for epoch in epochs if kind == ledger.OUT_OF_RANGE and epoch in outnumbered]
-    if known:
-        yield f"{KNOWN_ISSUE}: {known}"
-    if others := [epoch for epoch in epochs if epoch not in known]:
-        yield f"{kind}: {others}"
-
-
-def exit_status(problems: list[str]) -> int:
-    if not problems:
-        return 0
-    return FAILED_AS_EXPECTED if all(each.startswith(KNOWN_ISSUE) for each in problems) else 1
+        if kind == ledger.OUT_OF_RANGE:
+            for epoch in (each for each in epochs if each in stage.views):
+                gauges_mm = verdict.conditions.situation(reach, epoch).possible_reports_mm
+                found = outnumbered.faults(stage.views[epoch], gauges_mm, stage.quorum)
+                yield from (f"{kind}: {epoch}, and {fault}" for fault in found)
+            epochs = [epoch for epoch in epochs if epoch not in stage.views]
+        if epochs:
+            yield f"{kind}: {epochs}"
 
 
 def _panics(directory: Path) -> Iterator[str]:
@@ -156,7 +147,7 @@ def main(name: str, directory: str, seed: str, binaries: str) -> int:
         problems = [f"the basin did not start: {error}"]
     for problem in problems:
         print(f"FAILED: {problem}")
-    return exit_status(problems)
+    return int(bool(problems))
 
 
 if __name__ == "__main__":

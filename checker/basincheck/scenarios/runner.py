@@ -24,10 +24,6 @@ class Result:
     def passed(self) -> bool:
         return self.status == 0
 
-    @property
-    def failed_as_expected(self) -> bool:
-        return self.status == perform.FAILED_AS_EXPECTED
-
 
 def unmet_need(scenario: Scenario) -> str | None:
     """Why this machine cannot run the scenario, if it cannot."""

@@ -15,6 +15,7 @@ from ..judge.outages import Limits
 from ..reading import SIGNED, UNKNOWN, Outcome, Reach, parse_json
 from ..rig.basin import Basin, first_coordinator
 from ..rig.faults import Faults
+from .outnumbered import View
 
 POLLS_PER_SECOND = 80
 MAX_STREAMS = 200
@@ -57,8 +58,8 @@ class Stage:
         self.expectations: list[Expectation] = []
         self.lapses: list[str] = []
         """Failures after which the script went on."""
-        self.outnumbered: range = range(0)
-        """The epochs of a partition that leaves each side more lies than honest reports."""
+        self.views: dict[int, list[View]] = {}
+        """For each epoch of a partition that may leave more lies than honest reports."""
         self._swept_ms = 0.0
         self._history = history
         self._recorder = recorder
@@ -157,6 +158,18 @@ class Stage:
     def level_mm(self, server: str, epoch: int) -> int | None:
         outcome = self.final_outcome(server, epoch)
         return outcome and outcome.level_mm
+
+    def note_views(self, epochs: range) -> None:
+        """Asks the honest witnesses for their reports. They must still be cut off from the rest."""
+        path = f"/v1/reaches/{self.reach.reach}/reports?from={epochs[0]}&to={epochs[-1]}&raw=1"
+        liars = self.liars()
+        self.views |= {epoch: [] for epoch in epochs}
+        for witness in (name for name in self.witnesses() if name not in self.faults.down):
+            answer = get(self.process(witness), path)
+            for held in parse_json(answer.body, list) if answer.status == 200 else []:
+                honest_mm = [it["level_mm"] for it in held["reports"] if it["station"] not in liars]
+                lies_mm = [it["level_mm"] for it in held["reports"] if it["station"] in liars]
+                self.views[held["epoch"]].append(View(honest_mm, lies_mm))
 
     def time_signing_ms(self) -> float:
         """How long the next epoch takes, so that faults can be aimed at the work itself."""
