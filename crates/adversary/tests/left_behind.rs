@@ -99,10 +99,8 @@ fn o14_pages_resume_on_time_after_a_recovery_from_a_long_outage() {
     assert!(world.node(0).disk.page(last_signed).is_some(), "pages have not resumed");
 }
 
-/// So it is for founders that first start once the reach has its key.
 #[test]
-#[should_panic(expected = "the reach has stopped")]
-fn known_issue_two_witnesses_of_seven_that_have_no_marks_come_to_vote() {
+fn c7_two_witnesses_of_seven_that_have_no_marks_come_to_vote() {
     let mut world = World::signing(Plan::of(5, 7));
     (10..12).for_each(|id| world.restart_after(id, Loss::Reinstalled, Disk::default()));
     world.run_epochs(8);

@@ -12,7 +12,7 @@ use crate::system::say;
 pub struct Args {
     /// The witness's configuration file
     config: PathBuf,
-    /// The reach in which it has lost its mark, such as r01
+    /// The reach in which it waits for another witness, such as r01
     #[arg(long)]
     reach: ReachId,
     /// The number of that reach's newest roster, as the authority gives it

@@ -1,18 +1,15 @@
-//! The proof that a witness is new to a reach, and not reinstalled (C5).
+//! Telling a witness that it is new to a reach, and not reinstalled (C5).
 //!
-//! A witness that has a reach's key and no mark must assume that it has voted there and forgotten. But
-//! an identity that is still in the very file in which `basin join` made it has all its marks beside it.
+//! A witness without a mark must assume that it has voted and forgotten. So the commands that make its
+//! identity also start a list of the reaches that it has been given, and each reach that is added to
+//! the list gets a blank mark. An identity that is restored from its backup has no list, and gets none.
 //!
 //! ```text
-//! identity.origin = the inode and birth time of the identity's file, then a line for each reach given
+//! identity.origin = a line for each reach given. Other lines are ignored
 //! ```
-//!
-//! A file that is put back from a backup has another birth time, so the proof ends with it.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail};
 use basin_protocol::recovery::mark;
@@ -22,38 +19,34 @@ use crate::files::{self, PUBLIC_MODE};
 use crate::keys::{mark_path, pin_path, reaches_beside};
 use crate::store::MarkFile;
 
-/// For an identity that has just been made. On a file system without birth times it proves nothing.
+/// For an identity that has just been made.
 pub fn record(identity: &Path) -> Result<()> {
-    stamp(identity).map_or(Ok(()), |it| write(identity, &it))
+    write(identity, "")
 }
 
-/// Notes that the witness is given this reach. If a roster of it already lists the witness, which has
-/// provably never run there, that gets a blank mark.
-pub fn add_reach(identity: &Path, reach: ReachId, is_listed: bool) -> Result<()> {
-    let text = fs::read_to_string(path(identity)).unwrap_or_default();
-    let is_original = stamp(identity).is_some_and(|it| text.starts_with(&it));
-    if !is_original || text.lines().any(|it| it == reach.to_string()) {
-        return Ok(());
-    }
-    if is_listed && !reaches_beside(identity)?.contains(&reach) {
-        let (mut file, _) = MarkFile::open(&mark_path(&pin_path(identity, reach)));
-        file.unwritten = Some(mark::blank());
-        file.write();
-        if let Some(why) = file.warning {
-            bail!(why);
+/// Notes that the witness is given these reaches. It is new to those that it was never given before.
+pub fn add_reaches(identity: &Path, reaches: &[ReachId]) -> Result<()> {
+    let Ok(mut text) = fs::read_to_string(path(identity)) else { return Ok(()) };
+    let started = reaches_beside(identity)?;
+    for reach in reaches {
+        if text.lines().any(|it| it == reach.to_string()) {
+            continue;
         }
+        if !started.contains(reach) {
+            let (mut file, _) = MarkFile::open(&mark_path(&pin_path(identity, *reach)));
+            file.unwritten = Some(mark::blank());
+            file.write();
+            if let Some(why) = file.warning {
+                bail!(why);
+            }
+        }
+        text += &format!("{reach}\n");
     }
-    write(identity, &format!("{text}{reach}\n"))
+    write(identity, &text)
 }
 
 fn path(identity: &Path) -> PathBuf {
     identity.with_extension("origin")
-}
-
-fn stamp(identity: &Path) -> Option<String> {
-    let file = fs::metadata(identity).ok()?;
-    let born = file.created().ok()?.duration_since(UNIX_EPOCH).ok().filter(|it| !it.is_zero())?;
-    Some(format!("{} {}\n", file.ino(), born.as_nanos()))
 }
 
 fn write(identity: &Path, text: &str) -> Result<()> {

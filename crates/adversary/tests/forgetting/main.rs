@@ -300,10 +300,9 @@ fn c5_two_old_disks_settle_no_record_in_a_slot_that_few_stations_know() {
     assert_the_hidden_result_stands(Loss::PutBack);
 }
 
-/// A snapshot looks sound, so this cannot be told from a restart beside a dead witness.
+/// Nothing shows that the snapshots are old.
 #[test]
-#[should_panic(expected = "the log has forked")]
-fn known_issue_two_witnesses_that_are_put_back_with_their_marks_do_not_fork_the_log() {
+fn c7_two_witnesses_that_are_put_back_with_their_marks_do_not_fork_the_log() {
     let (mut world, _) = result_hidden_from(Loss::Snapshot, Backup::AfterThePlan);
     world.heal();
     let last = world.run_epochs(12).end - 1;
@@ -329,6 +328,9 @@ fn assert_the_hidden_result_stands(loss: Loss) {
 #[test]
 fn k5_stations_on_the_dead_branch_of_a_fork_get_shares_of_the_live_one() {
     let (mut world, hidden) = result_hidden_from(Loss::Snapshot, Backup::AfterThePlan);
+    // It takes their keepers' false word to fork the log.
+    [10, 11, 13].into_iter().for_each(|id| world.vouch_for(id));
+    world.run_epochs(12);
     assert_eq!(world.history.fork.map(|_| ()), Some(()));
     world.heal();
     world.run_recovery(&[]);
@@ -435,6 +437,7 @@ fn c5_witnesses_repeat_a_reading_that_has_come_back_after_their_restart_too() {
 #[test]
 fn k7_a_page_ends_a_missed_that_it_does_not_list() {
     let (mut world, away, epoch) = down_for_the_news();
+    world.vouch_for(world.ids(Role::Witness)[0]);
     assert!(world.run_until(10 * MINUTE_MS, |world| world.node(0).disk.page(epoch).is_some()));
     world.run_epochs(1);
     world.heal();

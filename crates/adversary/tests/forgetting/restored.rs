@@ -25,34 +25,41 @@ fn makes_a_page(world: &mut World) -> bool {
 }
 
 #[test]
-fn c5_a_restored_witness_waits_for_no_dead_one_if_two_have_kept_running() {
-    let mut world = World::signing(Plan::of(5, 4));
+fn c7_a_restored_witness_waits_for_no_dead_one_if_three_have_kept_running() {
+    let mut world = World::signing(Plan::of(5, 5));
     let backup = copies(&world, &[5]);
-    world.crash(8);
+    world.crash(9);
     assert!(makes_a_page(&mut world));
     restore(&mut world, &backup);
     assert!(makes_a_page(&mut world));
 }
 
 #[test]
-fn c5_restored_witnesses_wait_until_all_have_answered_once_or_they_are_vouched_for() {
-    let mut world = World::signing(Plan::of(5, 4));
-    let backup = copies(&world, &[5, 6, 7, 8]);
+fn c7_restored_witnesses_wait_until_all_have_answered_or_they_are_vouched_for() {
+    let mut world = World::signing(Plan::of(5, 5));
+    let backup = copies(&world, &[5, 6, 7, 8, 9]);
     assert!(makes_a_page(&mut world));
     restore(&mut world, &backup);
     world.run_epochs(3);
-    world.crash(8);
-    (5..8).for_each(|id| world.restart(id));
+    world.crash(9);
+    for id in 5..9 {
+        world.restart(id);
+        world.run_epochs(3);
+    }
     assert!(makes_a_page(&mut world));
     restore(&mut world, &backup[..2]);
-    assert!(!makes_a_page(&mut world));
-    (5..7).for_each(|id| world.vouch_for(id));
-    assert!(makes_a_page(&mut world));
+    assert!(!makes_a_page(&mut world) && world.level_mm(world.epoch() - 1).is_some());
+    let asks = |world: &World, id| world.warns(id, "`basin vouch CONFIG --reach r01 --roster 0`");
+    assert_eq!([5, 6, 7].map(|id| asks(&world, id)), [true, true, false]);
+    assert!(world.warns(5, "until w5 answers"));
+    // The one that is vouched for is the third sure witness for the other.
+    world.vouch_for(5);
+    assert!(makes_a_page(&mut world) && !asks(&world, 6));
 }
 
 /// They save their marks meanwhile, as they mark epochs missed.
 #[test]
-fn c5_witnesses_notice_a_restore_though_they_restart_before_they_hear_of_the_log() {
+fn c7_witnesses_stay_unsure_though_they_restart_before_they_hear_of_the_log() {
     let mut world = World::signing(Plan::of(5, 4));
     world.run_epochs(2);
     let backup = copies(&world, &[5, 6, 7]);
@@ -63,8 +70,22 @@ fn c5_witnesses_notice_a_restore_though_they_restart_before_they_hear_of_the_log
     world.run_epochs(6);
     (5..8).for_each(|id| world.restart(id));
     world.heal_network();
-    world.run_epochs(6);
-    assert!(world.warns(5, "put back from an old copy"));
+    assert!(!makes_a_page(&mut world) && world.warns(5, "until w4 answers"));
+    world.start(8);
+    assert!(makes_a_page(&mut world));
+}
+
+#[test]
+fn c7_two_reinstalled_witnesses_of_five_come_back_with_no_keepers_word() {
+    let mut world = World::signing(Plan::of(5, 5));
+    (5..7).for_each(|id| world.restart_after(id, Loss::Reinstalled, Disk::default()));
+    world.run_epochs(4);
+    world.crash(9);
+    let last = world.run_epochs(3).end - 1;
+    assert!(world.level_mm(last).is_some());
+    let next = world.generation() + 1;
+    world.order_rosters(1);
+    assert!(world.run_until(MINUTE_MS, |world| world.generation() == next));
 }
 
 /// No record is later than the backup, so this cannot be told from a move beside four dead stations.

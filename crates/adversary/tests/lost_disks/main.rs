@@ -373,7 +373,7 @@ fn r4_a_witness_swap_while_fifteen_seats_are_dead_does_not_freeze_the_roster() {
 }
 
 /// Nobody lies. A witness and a station are dead, and two other witnesses are emptied. Their marks show
-/// that they had no lock on the epochs around that, so nothing waits.
+/// that they had no lock on the epochs around that, so no epoch waits. The log waits for their keepers' word.
 #[test]
 fn c5_r4_emptied_witnesses_beside_the_dead_wait_for_nobody_where_they_had_no_lock() {
     let mut world = World::signing(Plan::of(5, 4));
@@ -385,6 +385,7 @@ fn c5_r4_emptied_witnesses_beside_the_dead_wait_for_nobody_where_they_had_no_loc
     let last = world.run_epochs(6).end - 1;
     assert!(world.level_mm(last).is_some() && world.node(1).outcome(open).is_some());
 
+    [emptied, other].into_iter().for_each(|id| world.vouch_for(id));
     for (outgoing, role) in [(dead, Role::Witness), (0, Role::Station)] {
         let incoming = recruit(&mut world, role);
         world.order_swap(outgoing, incoming);

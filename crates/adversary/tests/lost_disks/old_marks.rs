@@ -40,7 +40,7 @@ fn votes_after(upgrade: impl FnOnce(&mut World, Epoch)) -> bool {
     let last = world.run_epochs(8).end - 1;
     assert!(world.level_mm(last).is_some(), "readings wait too");
     let votes = world.level_mm(epoch).is_some();
-    assert_eq!(world.warns(FIRST, "until w4 answers"), !votes);
+    assert_eq!(world.warns(FIRST, "has forgotten its votes on epoch"), !votes);
     votes
 }
 

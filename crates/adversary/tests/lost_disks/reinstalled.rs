@@ -93,10 +93,9 @@ fn c5_a_founder_that_starts_late_votes_on_everything_beside_a_dead_witness() {
     assert!(world.node(0).outcome(open).is_some(), "the epoch is unknown");
 }
 
-/// Nobody holds a vote of its earlier run. A founder that starts late must vote beside a silent witness.
+/// Nobody holds a vote of its earlier run.
 #[test]
-#[should_panic(expected = "it votes as a founder")]
-fn known_issue_a_founder_that_is_reinstalled_in_the_first_minutes_does_not_pass_for_a_late_one() {
+fn c5_a_founder_that_is_reinstalled_in_the_first_minutes_does_not_pass_for_a_late_one() {
     let mut world = World::signing(Plan::of(5, 4));
     world.crash(5);
     world.order_rosters(1);

@@ -100,11 +100,9 @@ fn known_issue_a_survivor_that_withholds_its_countersignature_costs_no_second_re
     assert_signs(&mut world);
 }
 
-/// Its countersignature lies on that disk, and it cannot tell what it has voted on since.
+/// Its countersignature lay on that disk. It has heard every witness that can have voted since.
 #[test]
-#[should_panic(expected = "the reach signs no more")]
-fn known_issue_a_reinstalled_witness_that_is_emptied_after_it_countersigns_needs_no_second_recovery()
- {
+fn o14_a_reinstalled_witness_that_is_emptied_after_it_countersigns_needs_no_second_recovery() {
     let ([lost, emptied, ..], mut world) = (WITNESSES, signing());
     world.switch_off(lost);
     world.restart_after(emptied, Loss::Reinstalled, Default::default());

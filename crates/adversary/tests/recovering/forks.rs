@@ -1,5 +1,5 @@
-//! Two witnesses that are restored from whole snapshots fork the log. No node guesses which branch is
-//! live: each keeps its own, and a recovery picks the one whose shares exist (K6, O12).
+//! Two witnesses that are restored from whole snapshots, and falsely vouched for, fork the log. No node guesses
+//! which branch is live: each keeps its own, and a recovery picks the one whose shares exist (K6, O12).
 
 use basin_adversary::sim::{Disk, Loss};
 use basin_protocol::log::{self, Confirmation, Erasure, KeyPost, Post};
@@ -47,6 +47,8 @@ fn fork(world: &mut World, stations: usize, grow: impl FnOnce(&mut World)) -> Sn
     world.abandon_orders();
     before.restore(world);
     (0..stations).chain([OF_THE_LIVE]).for_each(|id| world.start(id));
+    world.run_for_ms(1000);
+    [WITNESSES[0], WITNESSES[1], OF_THE_LIVE].into_iter().for_each(|id| world.vouch_for(id));
     dead
 }
 

@@ -211,8 +211,9 @@ impl Site {
         );
         let pin = match &self.kind {
             Kind::Node { identity, .. } => {
-                let is_listed = rosters.last_listing(&load_identity(identity)?.key()).is_some();
-                origin::add_reach(identity, id, is_listed && !charter.exists())?;
+                if !charter.exists() {
+                    origin::add_reaches(identity, &[id])?;
+                }
                 pin_path(identity, id)
             }
             Kind::Relay { pin_dir } => {

@@ -18,6 +18,9 @@ use crate::view::Knowledge;
 use crate::wire::{Hello, Message, Welcome};
 use crate::witness::Witness;
 
+/// A greeting for the epochs from this one on asks only about the log (C7).
+const NO_EPOCHS: Epoch = Epoch::MAX;
+
 /// The oldest of these epochs of a kind, given a way to find the newest. Their end if there is none.
 fn oldest_that(
     epochs: Range<Epoch>,
@@ -91,9 +94,16 @@ impl Node {
         self.forget_a_false_record(turn);
         let (recovery, at) = self.known.recovering(turn.now, turn.ledger);
         self.upkeep_at_ms = self.upkeep_at_ms.min(recovery.review(at).unwrap_or(u64::MAX));
+        let (asked, again_ms) = recovery.ask_about_the_log(at);
+        self.upkeep_at_ms = self.upkeep_at_ms.min(again_ms.unwrap_or(u64::MAX));
         let Knowledge { rosters, log, recovery, .. } = &mut self.known;
         let (ChainPosition { recovery: number, generation }, next_slot) =
             (rosters.newest().position(), log.next_slot());
+        if !asked.is_empty() {
+            let (nonce, from_epoch) = (recovery.greeting.nonce_for_the_log(), NO_EPOCHS);
+            let hello = Hello { nonce, recovery: number, generation, next_slot, from_epoch };
+            turn.send(asked, &Message::Hello(hello));
+        }
         for (peer, nonce, from_epoch) in recovery.greeting.wake(self.now_ms, rosters.newest()) {
             let from_epoch = self.first_needed(turn, from_epoch);
             let hello = Hello { nonce, recovery: number, generation, next_slot, from_epoch };
@@ -161,7 +171,8 @@ impl Node {
         from: NodeKey,
         hello: Hello,
     ) -> Result<(), Offence> {
-        if self.known.recovery.greeting.on_hello(from, hello.nonce) {
+        if hello.from_epoch != NO_EPOCHS && self.known.recovery.greeting.on_hello(from, hello.nonce)
+        {
             let offered_bytes = self.known.log.meet(&self.known.rosters, from) * size_of::<Name>();
             self.rations.charge(self.now_ms, self.asker(from), offered_bytes);
             self.known.recovery.greeting.hurry(&from);
@@ -215,7 +226,9 @@ impl Node {
         from: NodeKey,
         welcome: Welcome,
     ) -> Result<(), Offence> {
-        if !self.known.recovery.greeting.awaits(&from, welcome.nonce) {
+        let greeting = &self.known.recovery.greeting;
+        let is_of_the_log = self.known.recovery.awaits_word_of_the_log(&from, welcome.nonce);
+        if !is_of_the_log && !greeting.awaits(&from, welcome.nonce) {
             return Ok(());
         }
         self.stir();
@@ -233,8 +246,6 @@ impl Node {
                 return Ok(());
             }
         }
-        let (recovery, at) = self.known.recovering(turn.now, turn.ledger);
-        recovery.compare_the_mark_with_the_log(at);
         let misses = welcome.outcomes.settled.iter().filter(|it| it.value == Verdict::Missed);
         let misses = Vec::from_iter(misses.map(|it| it.span));
         self.on_outcomes(turn, from, welcome.outcomes, false)?;
@@ -243,6 +254,10 @@ impl Node {
             let effects =
                 witness.adopt(turn.view(&self.known), welcome.epoch_locks, welcome.record_locks)?;
             self.apply(turn, effects);
+        }
+        if is_of_the_log {
+            self.known.recovery.on_answer_about_the_log(from, welcome.forgotten.log);
+            return Ok(());
         }
         let started_ms = welcome.clock_ms.saturating_sub(turn.view(&self.known).up_ms());
         self.known.recovery.greeting.on_answer(&from, &welcome.forgotten, started_ms)?;

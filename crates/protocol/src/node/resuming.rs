@@ -74,7 +74,7 @@ impl Node {
     pub(super) fn take_hold(&mut self, turn: &mut Turn) {
         let number = self.known.rosters.newest().recovery();
         if self.has_countersigned_the_last_recovery() {
-            self.known.recovery.make_whole();
+            self.known.recovery.resume();
         }
         self.drop_other_branches(turn);
         // The page that a station has found true may be of a dropped branch.

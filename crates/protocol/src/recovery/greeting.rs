@@ -204,6 +204,11 @@ impl Greeting {
         }
     }
 
+    /// The nonce of a witness's questions about the log (C7), which no greeting has.
+    pub fn nonce_for_the_log(&self) -> u64 {
+        self.nonce.wrapping_sub(1)
+    }
+
     pub fn awaits(&self, from: &NodeKey, nonce: u64) -> bool {
         self.peers
             .get(from)

@@ -41,11 +41,10 @@ pub(super) struct Mark {
     pub signed_before: Epoch,
     /// The same two, when it last lost a disk.
     pub forgotten_reports_before: Epoch,
-    /// A witness has this only after its mark was put back, and may have had any lock before it.
     pub forgotten_before: Epoch,
 }
 
-/// The mark of a node that has never saved anything.
+/// The mark of a node that has never saved anything. `basin init` and `basin join` give it to a new witness.
 pub fn blank() -> Vec<u8> {
     Mark::default().encode()
 }
@@ -53,11 +52,6 @@ pub fn blank() -> Vec<u8> {
 /// Whether these bytes are a mark, of any format.
 pub fn is_mark(bytes: &[u8]) -> bool {
     Found::decode(bytes).is_some()
-}
-
-/// Whether this mark's count of saves follows the clock. That of an older format need not.
-pub(super) fn is_dated(bytes: &[u8]) -> bool {
-    bytes.starts_with(&HEADER)
 }
 
 impl Mark {
@@ -69,9 +63,8 @@ impl Mark {
         let own = [Label::MARK, LONG_MARK_LABEL].into_iter().filter_map(read);
         let own = own.max_by_key(Found::saves).unwrap_or(Found::Old(OldMark::default()));
         let copy = setup.pinned_mark.as_deref().and_then(Found::decode);
-        // A node that has taken part has a pinned key. Or it has spare parts, which come with a blank mark.
-        let has_taken_part =
-            setup.pinned_key.is_some() || matches!(own, Found::Present(Self { saves: 0, .. }));
+        // A witness is told that it is new, by a blank mark. A station without a key has signed nothing.
+        let has_taken_part = setup.role == Role::Witness || setup.pinned_key.is_some();
         // Older formats did not always keep a copy.
         let needs_a_copy = setup.saved.is_empty() || matches!(own, Found::Present(_));
         let is_lost = has_taken_part && needs_a_copy && copy.is_none();
@@ -86,9 +79,15 @@ impl Mark {
             mark.forgotten_before = mark.forgotten_before.max(mark.signed_before);
         }
         match setup.role {
-            _ if !is_lost => {}
-            Role::Station => mark.forgotten_before = Epoch::MAX,
-            Role::Witness => mark.standing = Standing::UNDATED,
+            Role::Station if is_lost => mark.forgotten_before = Epoch::MAX,
+            Role::Station => {}
+            Role::Witness => {
+                // Formats up to 9 set this on a witness that the log had shown to be put back.
+                mark.forgotten_before = 0;
+                if is_lost || mark.standing != Standing::Marked {
+                    mark.standing = Standing::Unmarked;
+                }
+            }
         }
         (mark, is_lost)
     }

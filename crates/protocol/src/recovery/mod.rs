@@ -11,7 +11,8 @@
 //! else says that it has forgotten too. Every lock since that round is of the settled value.
 //!
 //! A witness without a mark may have forgotten rosters as well, and votes on nothing: see [`Standing`].
-//! One whose mark proves to be an old copy waits as `put_back.rs` says.
+//! A mark that is put back with the disk shows no loss. So the log has a rule that does not rest on the
+//! mark, which is in `sureness.rs`.
 //!
 //! This file holds the states and their changes, and `voting.rs` answers [`Recovery::may_vote`].
 
@@ -19,8 +20,8 @@ mod closing;
 mod greeting;
 mod lock_rounds;
 pub mod mark;
-mod put_back;
 mod situation;
+mod sureness;
 #[cfg(test)]
 mod tests;
 mod voting;
@@ -32,8 +33,9 @@ use serde::{Deserialize, Serialize};
 pub use self::greeting::{Greeting, Told};
 use self::lock_rounds::{ANY_ROUND, LockRounds, Run};
 use self::mark::Mark;
-use self::put_back::MarkAtTheStart;
 pub use self::situation::Situation;
+pub use self::sureness::Memory;
+use self::sureness::Sureness;
 pub use self::voting::Slots;
 use crate::consensus::{Lock, Span};
 use crate::log::Record;
@@ -50,17 +52,11 @@ pub enum Standing {
     /// The mark names every slot on which it may have had a lock.
     #[default]
     Marked,
-    /// It had started without a mark by this time, on a clock that witnesses confirmed. If the first roster
-    /// that lists it is dated later, it is a newcomer and has nothing to forget. Otherwise it is `Reinstalled`.
-    New { since_ms: u64 },
-    /// It has lost its mark, and so perhaps a roster. It is `Marked` again, with all of the past as
-    /// forgotten, once every other witness or its keeper has shown that it knows the newest roster.
-    Reinstalled,
-}
-
-impl Standing {
-    /// A slow clock would make a reinstall look like a newcomer's first start.
-    const UNDATED: Self = Self::New { since_ms: u64::MAX };
+    /// Formats 6 to 9 saved this for a witness that had started without a mark. It is read as `Unmarked`.
+    Undated { since_ms: u64 },
+    /// It has no mark, and so may have forgotten a roster. It is `Marked` again, with all past epochs as
+    /// forgotten, once the other witnesses or its keeper have shown that it knows the newest roster.
+    Unmarked,
 }
 
 /// What a node cannot speak for. It says so in its answers to greetings.
@@ -70,10 +66,7 @@ pub struct Forgotten {
     everything: bool,
     /// A witness's locks that it no longer holds. For a station, what it may have signed on a lost disk.
     epochs: LockRounds,
-    /// The slots of the log before this one,
-    slots_before: u64,
-    /// and any slot that follows a record which was proposed before this time.
-    log_before_ms: u64,
+    pub log: Memory,
 }
 
 impl Forgotten {
@@ -81,18 +74,11 @@ impl Forgotten {
         self.everything || self.epochs.runs().iter().any(|run| run.span.overlaps(epochs))
     }
 
-    fn has_the_next_record(&self, at: Situation) -> bool {
-        self.everything
-            || at.log.next_slot() < self.slots_before
-            || at.last_record_ms() < self.log_before_ms
-    }
-
     /// Adds what the other names, and perhaps more, so as to stay small.
     fn include(&mut self, other: &Self) {
         self.everything |= other.everything;
         self.epochs.include(&other.epochs);
-        self.slots_before = self.slots_before.max(other.slots_before);
-        self.log_before_ms = self.log_before_ms.max(other.log_before_ms);
+        self.log = self.log.max(other.log);
     }
 }
 
@@ -110,15 +96,14 @@ pub struct Recovery {
     is_vouched_for: bool,
     /// This start, and no earlier one, has found no mark.
     has_just_lost_its_mark: bool,
-    /// It is a witness that started with no pinned key, mark or data, as a founder does.
-    seems_a_founder: bool,
-    /// How far its mark reached at the start, until the log shows that the mark was old.
-    at_the_start: Option<MarkAtTheStart>,
+    has_a_pinned_key: bool,
+    sureness: Sureness,
     /// As much of the archive's damage as it has dealt with.
     damage: Damage,
 }
 
 impl Recovery {
+    /// A node that has forgotten nothing, and is sure of that.
     pub fn new(me: NodeKey, role: Role, nonce: u64) -> Self {
         Self {
             greeting: Greeting::new(me, nonce),
@@ -130,8 +115,8 @@ impl Recovery {
             lacking_slots_before: 0,
             is_vouched_for: false,
             has_just_lost_its_mark: false,
-            seems_a_founder: false,
-            at_the_start: None,
+            has_a_pinned_key: false,
+            sureness: Sureness::reassured(),
             damage: Damage::default(),
         }
     }
@@ -142,11 +127,11 @@ impl Recovery {
         let mut recovery = Self {
             // Any other save would make the disk look as if it had never been empty.
             is_unsaved: mark.standing != Standing::Marked || mark.forgotten_before == Epoch::MAX,
-            seems_a_founder: setup.role == Role::Witness
-                && setup.pinned_key.is_none()
-                && setup.pinned_mark.is_none()
-                && setup.saved.is_empty(),
-            at_the_start: MarkAtTheStart::of(setup, &mark),
+            has_a_pinned_key: setup.pinned_key.is_some(),
+            sureness: match setup.role {
+                Role::Witness => Sureness::default(),
+                Role::Station => Sureness::reassured(),
+            },
             lacking: mark.epochs.clone(),
             lacking_slots_before: mark.slots_before,
             mark,
@@ -172,8 +157,7 @@ impl Recovery {
                 Role::Witness => lacking.abridged(),
                 Role::Station => LockRounds::any_before(self.mark.forgotten_before),
             },
-            slots_before: self.lacking_slots_before,
-            log_before_ms: self.mark.log_before_ms,
+            log: self.memory(at),
         }
     }
 
@@ -205,7 +189,8 @@ impl Recovery {
         is_a_loss
     }
 
-    /// The keeper's word that this roster is the newest, and that no recovery is under way.
+    /// The keeper's word that this roster is the newest, that no recovery is under way, and that the
+    /// witness was not put back from a copy. It holds until the next start.
     pub fn vouch(&mut self, at: Situation, generation: u64) -> Result<(), String> {
         let newest = at.rosters.newest().generation;
         if newest != generation {
@@ -217,13 +202,18 @@ impl Recovery {
 
     /// For a recovery, which voids every lock that was lost. The caller must see to it that the witness
     /// never votes on the slots that were open before.
-    pub fn make_whole(&mut self) {
+    fn make_whole(&mut self) {
         for run in std::mem::take(&mut self.lacking).runs() {
             self.mark.epochs.clear(run.span);
         }
         self.mark.standing = Standing::Marked;
-        (self.mark.forgotten_before, self.seems_a_founder) = (0, false);
         self.restore_the_log(0);
+    }
+
+    /// A recovery that it has countersigned takes hold while it runs, and the log begins afresh.
+    pub fn resume(&mut self) {
+        self.make_whole();
+        self.sureness.is_reassured = true;
     }
 
     /// At a start, for a recovery that it has countersigned, whose record is the newest that it knows, in
@@ -243,22 +233,16 @@ impl Recovery {
     /// Acts on the answers so far, and greets the witnesses again if it needs more. Returns when it must
     /// next be called, if nothing happens before.
     pub fn review(&mut self, at: Situation) -> Option<u64> {
-        if self.seems_a_founder && at.may_have_run_before() {
-            self.mark.standing = Standing::UNDATED;
-            (self.seems_a_founder, self.is_unsaved) = (false, true);
-        }
+        self.weigh_the_answers(at);
         if self.greeting.confirms_the_clock(at) {
             self.date_the_loss(at);
         }
         if self.mark.standing == Standing::Marked {
             self.restore(at);
-            self.trust_the_mark_again(at);
         }
         let is_undated = self.mark.standing != Standing::Marked
             || self.mark.forgotten_before > self.first_own_epoch(at);
-        let needs_answers = is_undated
-            || self.forgotten_epochs(at).next().is_some()
-            || self.roster_of_a_forgotten_record(at).is_some();
+        let needs_answers = is_undated || self.forgotten_epochs(at).next().is_some();
         needs_answers.then(|| self.greeting.ask_the_witnesses_again(at))?
     }
 
@@ -267,20 +251,10 @@ impl Recovery {
     fn date_the_loss(&mut self, at: Situation) {
         let (first_own, before) = (self.first_own_epoch(at), self.mark.clone());
         self.mark.forgotten_before = self.mark.forgotten_before.min(first_own);
-        if let Standing::New { since_ms } = self.mark.standing {
-            let since_ms = since_ms.min(at.started_ms());
-            if let Some(first) = at.first_listing() {
-                let is_new = since_ms < first.schedule.tick_ms(first.from_epoch);
-                self.mark.standing = if is_new { Standing::Marked } else { Standing::Reinstalled };
-                // The log may pass to its roster before that roster's date.
-                self.mark.log_before_ms = since_ms.saturating_sub(first.consensus_delta_ms);
-            } else {
-                self.mark.standing = Standing::New { since_ms };
-            }
-        }
         let knows_the_rosters = self.is_vouched_for
+            || self.sureness.is_reassured
             || self.awaited(at, at.rosters.newest(), |it| it.everything).is_empty();
-        if self.mark.standing == Standing::Reinstalled && knows_the_rosters {
+        if self.mark.standing == Standing::Unmarked && knows_the_rosters {
             let past = Run::any(Span { first: 0, last: first_own - 1 });
             self.mark.epochs.add(past);
             self.lacking.add(past);
@@ -300,9 +274,7 @@ impl Recovery {
                 self.is_unsaved = true;
             }
         }
-        if let Some(roster) = self.roster_of_a_forgotten_record(at)
-            && self.awaited(at, roster, |it| it.has_the_next_record(at)).is_empty()
-        {
+        if self.sureness.is_reassured && self.memory(at) == Memory::Lost {
             self.restore_the_log(at.log.next_slot());
         }
         if self.lacking_slots_before <= at.log.next_slot() {
@@ -329,12 +301,6 @@ impl Recovery {
     fn forgotten_epochs(&self, at: Situation) -> impl Iterator<Item = Span> {
         let open = self.lacking.runs().iter().flat_map(move |run| at.open_spans(run.span));
         open.filter(move |span| at.is_seated(at.rosters.at(span.first)))
-    }
-
-    /// The roster of the log's next slot, if the witness is in it and has forgotten that slot.
-    fn roster_of_a_forgotten_record<'a>(&self, at: Situation<'a>) -> Option<&'a KnownRoster> {
-        let roster = at.rosters.get(at.log.generation())?;
-        (at.is_seated(roster) && self.forgotten(at).has_the_next_record(at)).then_some(roster)
     }
 
     pub fn is_unsaved(&self) -> bool {

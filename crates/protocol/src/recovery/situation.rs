@@ -1,10 +1,10 @@
 //! What recovery reads of its node.
 
-use basin_reading::{Epoch, NodeKey, Page};
+use basin_reading::{Epoch, NodeKey};
 
-use crate::consensus::{Settled, Span};
+use crate::consensus::Span;
 use crate::history::History;
-use crate::log::{Log, Record};
+use crate::log::Log;
 use crate::machine::{Ledger, Now};
 use crate::roster::{KnownRoster, Rosters};
 
@@ -42,35 +42,6 @@ impl<'a> Situation<'a> {
     /// The first roster that has the node as a witness.
     pub(super) fn first_listing(self) -> Option<&'a KnownRoster> {
         self.rosters.since(0).iter().map(|it| &**it).find(|it| self.is_seated(it))
-    }
-
-    /// When the node started, by whichever is earlier of its clock then and now.
-    fn earliest_start_ms(self) -> u64 {
-        self.started_ms().min(self.started.unix_ms)
-    }
-
-    /// The newest record, if that has this witness's vote from before its start.
-    pub(super) fn head_with_an_earlier_vote(self) -> Option<&'a Settled<Record>> {
-        self.log.head().filter(|head| {
-            let seat = self.rosters.get(head.generation).and_then(|it| it.witness_seat(&self.me));
-            seat.is_some_and(|it| head.votes.0.contains_key(&it))
-                && head.round < self.earliest_start_ms()
-        })
-    }
-
-    /// Whether the log shows that this witness may have been reinstalled, and is no founder that starts late:
-    /// the newest record has its vote from before its start, or it had been seated for a whole page by then.
-    /// Only a founder can be late, since any other witness runs before it is seated (O5).
-    pub(super) fn may_have_run_before(self) -> bool {
-        let seated = self.first_listing().zip(self.log.state().founding);
-        self.head_with_an_earlier_vote().is_some()
-            || seated.is_some_and(|(roster, founding)| {
-                let late = match roster.generation {
-                    0 => founding.first_epoch.saturating_add(Page::EPOCHS),
-                    _ => roster.from_epoch,
-                };
-                roster.schedule.tick_ms(late) < self.earliest_start_ms()
-            })
     }
 
     /// This roster's witnesses, but for the node itself.

@@ -33,32 +33,47 @@ fn c5_the_rest_of_an_answer_is_asked_for_once_the_clock_gets_there() {
     assert_eq!(is_awaited, [false, true]);
 }
 
-/// Witness 0 has heard everybody once. So many others then answer its late greeting with these parts.
-fn answer_late(reach: &mut Reach, others: u8, parts: &[Forgotten]) {
+/// Whether witness 0 votes on the log after a start, if the next witnesses answer so.
+fn votes_after(witnesses: u8, has_lost_a_lock: bool, answers: &[Memory]) -> bool {
+    let reach = &mut Reach::of(5, witnesses);
     reach.now_ms += 2 * PERIOD_MS;
     let (recovery, at) = reach.known.recovering(reach.view().now, &reach.archive);
-    recovery.review(at);
-    for peer in (1..=others).map(|index| witness(index).key()) {
-        assert!(!recovery.greeting.awaits(&peer, 0), "an early answer passes for a late one");
-        parts.iter().for_each(|it| recovery.greeting.on_answer(&peer, it, 0).unwrap());
-        recovery.greeting.on_whole(peer);
+    (recovery.sureness, recovery.has_a_pinned_key) = (Sureness::default(), true);
+    recovery.lacking_slots_before = at.log.next_slot() + u64::from(has_lost_a_lock);
+    for (index, answer) in (1..).zip(answers) {
+        recovery.on_answer_about_the_log(witness(index).key(), *answer);
     }
     recovery.review(at);
+    reach.view().may_vote(Slots::NextRecord)
 }
 
 #[test]
-fn c5_a_forgotten_slot_takes_every_other_witness_and_none_that_forgot_it_in_any_part() {
-    let (nothing, the_log) =
-        (Forgotten::default, || Forgotten { slots_before: 99, ..Forgotten::default() });
-    let cases =
-        [(3, [nothing(), nothing()]), (2, [nothing(), nothing()]), (3, [the_log(), nothing()])];
-    let votes = cases.map(|(others, parts)| {
-        let reach = &mut Reach::founded(4);
-        reach.known.recovery.lacking_slots_before = reach.known.log.next_slot() + 1;
-        answer_late(reach, others, &parts);
-        reach.view().may_vote(Slots::NextRecord)
+fn c7_it_takes_enough_sure_witnesses_or_all_the_others() {
+    use Memory::{Lost, Sure, Unsure};
+    for (witnesses, enough) in [(3, 2), (4, 3), (5, 3), (6, 4), (7, 5)] {
+        for has_lost_a_lock in [false, true] {
+            let votes = |answers: &[Memory]| votes_after(witnesses, has_lost_a_lock, answers);
+            assert!(votes(&vec![Sure; enough]) && !votes(&vec![Sure; enough - 1]));
+            let mut all = vec![Unsure; usize::from(witnesses) - 1];
+            assert!(votes(&all) && !votes(&all[1..]));
+            all[0] = Lost;
+            assert_eq!(votes(&all), !has_lost_a_lock);
+        }
+    }
+    assert!(!votes_after(5, false, &[Sure, Sure, Unsure]));
+}
+
+#[test]
+fn c7_the_others_are_asked_only_when_every_round_from_before_the_start_is_over() {
+    let reach = &mut Reach::of(5, 5);
+    reach.known.started = reach.view().now;
+    reach.known.recovery.sureness = Sureness::default();
+    let asked = [2 * PERIOD_MS - 1, 1].map(|ms| {
+        reach.now_ms += ms;
+        let (recovery, at) = reach.known.recovering(reach.view().now, &reach.archive);
+        recovery.ask_about_the_log(at).0.len()
     });
-    assert_eq!(votes, [true, false, false]);
+    assert_eq!(asked, [0, 4]);
 }
 
 #[test]
@@ -66,7 +81,7 @@ fn c5_a_recovery_makes_a_witness_whole_whatever_it_has_forgotten() {
     let reach = &mut Reach::founded(4);
     let slots = [Slots::NextRecord, Slots::Epochs(Span::one(reach.first_epoch()))];
     let recovery = &mut reach.known.recovery;
-    (recovery.mark.standing, recovery.mark.log_before_ms) = (Standing::Reinstalled, u64::MAX);
+    (recovery.mark.standing, recovery.mark.log_before_ms) = (Standing::Unmarked, u64::MAX);
     (recovery.lacking, recovery.lacking_slots_before) = (LockRounds::any_before(u64::MAX), 99);
     assert_eq!(slots.map(|it| reach.view().may_vote(it)), [false; 2]);
     reach.known.recovery.make_whole();
@@ -80,7 +95,7 @@ fn c5_the_longest_mark_fits_its_copy() {
     let late = 1 << 48;
     let mut mark = Mark {
         saves: late,
-        standing: Standing::New { since_ms: late },
+        standing: Standing::Undated { since_ms: late },
         slots_before: late,
         slot_round: u64::MAX,
         log_before_ms: late,
@@ -95,7 +110,7 @@ fn c5_the_longest_mark_fits_its_copy() {
 fn c5_each_field_of_a_mark_keeps_its_place() {
     let mut mark = Mark {
         saves: 1_799_061_725_937,
-        standing: Standing::New { since_ms: 2 },
+        standing: Standing::Undated { since_ms: 2 },
         epochs: LockRounds::default(),
         slots_before: 6,
         slot_round: 7,

@@ -84,18 +84,13 @@ impl Recovery {
         let roster = at.rosters.at(span.first);
         span.first >= self.first_own_epoch(at)
             || (self.has_heard_the_signers(at, span.first)
-                && self.has_asked_around(at, roster, Told::ThePast)
-                && !self.doubts_its_mark(roster, span.first))
+                && self.has_asked_around(at, roster, Told::ThePast))
     }
 
     fn knows_enough_of_the_log(&self, at: Situation, roster: &KnownRoster) -> bool {
-        // A newcomer that has run since the newest record was proposed can have voted on the next slot
-        // only in this run, and need not wait for stations that are out (R4).
-        let is_new = !at.is_seated(at.rosters.in_force(at.started_ms()))
-            && at.started_ms() <= at.last_record_ms().saturating_add(roster.consensus_delta_ms);
-        self.roster_of_a_forgotten_record(at).is_none()
-            && !self.doubts_its_mark_on_the_log(at, roster)
-            && (is_new || self.has_asked_around(at, roster, Told::ThePresent))
+        // A newcomer can have voted only in this run, and need not wait for stations that are out (R4).
+        self.is_sure(at)
+            && (self.sureness.is_a_newcomer || self.has_asked_around(at, roster, Told::ThePresent))
     }
 
     /// For each set of holders that could have signed the epoch, so many have answered and kept their
@@ -122,9 +117,9 @@ impl Recovery {
             })
     }
 
-    /// Whether every quorum of the epoch's witnesses includes one that has run since before it, and has
-    /// told all that it holds. If there was a permit, only a liar among those can have hidden its lock.
-    pub(super) fn is_witnessed(&self, roster: &KnownRoster, epoch: Epoch) -> bool {
+    /// Whether so many witnesses have run since before the epoch, and told all that they hold, that one is
+    /// honest. Every quorum includes one of them, so only a liar can have hidden a permit's lock.
+    fn is_witnessed(&self, roster: &KnownRoster, epoch: Epoch) -> bool {
         let mut running = roster.witnesses.clone();
         running.retain(|it| self.greeting.has_run_through(&it.key, epoch));
         self.greeting.count_remembering(&running, epoch) >= roster.witness_quorum().one_honest()

@@ -4,7 +4,7 @@
 
 use basin_reading::{NodeKey, Page};
 
-use super::{Forgotten, Recovery, Situation, Standing};
+use super::{Forgotten, Memory, Recovery, Situation, Standing};
 use crate::consensus::Span;
 use crate::roster::KnownRoster;
 
@@ -24,16 +24,35 @@ impl Recovery {
             let epoch = span.first;
             format!("this witness {WAY_OUT}: it has forgotten its votes on epoch {epoch}{why}")
         });
-        let of_the_log = self.roster_of_a_forgotten_record(at).map(|roster| {
-            let why = self.why(at, roster, |it| it.has_the_next_record(at));
-            format!(
+        [self.of_the_log(at), of_epochs, self.of_the_stations(at)].into_iter().flatten().collect()
+    }
+
+    fn of_the_log(&self, at: Situation) -> Option<String> {
+        let (roster, memory) = (at.rosters.newest(), self.memory(at));
+        if memory == Memory::Sure || !at.is_seated(roster) {
+            return None;
+        }
+        let reason = |(key, answer)| {
+            let name = &at.rosters.last_listing(&key)?.1.name;
+            match answer {
+                None => Some(format!(", and waits until {name} answers")),
+                Some(Memory::Lost) if memory == Memory::Lost => {
+                    Some(format!(", and {name} has forgotten too"))
+                }
+                Some(_) => None,
+            }
+        };
+        let why = String::from_iter(self.doubtful_witnesses(at).filter_map(reason));
+        Some(match memory {
+            Memory::Lost => format!(
                 "this witness {WAY_OUT}: it has forgotten its votes on the log's next record{why}"
-            )
-        });
-        [of_epochs, of_the_log, self.of_a_mark_that_was_put_back(at), self.of_the_stations(at)]
-            .into_iter()
-            .flatten()
-            .collect()
+            ),
+            _ => format!(
+                "this witness may need `basin vouch`: since its start it votes on no page or swap{why}. If it \
+                 was not put back from a copy, run `basin vouch CONFIG --reach {} --roster {}` there",
+                roster.reach, roster.generation
+            ),
+        })
     }
 
     fn of_a_lost_mark(&self, at: Situation) -> String {
