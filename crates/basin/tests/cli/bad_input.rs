@@ -17,7 +17,7 @@ fn init_refuses_what_could_never_run_and_leaves_nothing() {
         ("--delta-ms 0", "--delta-ms"),
         ("--delta-ms 5000", "below --period-ms"),
         ("--tolerance-mm wide", "\"off\""),
-        ("--base-port 65000", "966 processes"),
+        ("--base-port 65000", "967 processes"),
         ("--base-port 0", "--base-port"),
         ("--hosts absent", "absent"),
         ("--hosts ports", "ports: line 2"),
