@@ -1,4 +1,4 @@
-"""The datum of each reading of a history, which the sources name and no reading's signature covers."""
+"""The datum of each reading of a history, which the sources name and no signature covers."""
 
 import contextlib
 from collections import Counter, defaultdict

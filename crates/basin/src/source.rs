@@ -115,9 +115,8 @@ impl SourceArgs {
             .get_json(address, "/v1/reaches")
             .await
             .with_context(|| format!("cannot ask {address} for its reaches"))?;
-        // A reach that it cannot open is not listed either.
-        if let Some(wanted) =
-            self.reach.filter(|wanted| listed.iter().all(|it| it.reach != *wanted))
+        // A reach that it cannot open is listed only if its key is pinned there, so this asks for the reason.
+        if let Some(wanted) = self.reach
             && let Ok(answer) = Client::new(REQUEST_TIMEOUT)
                 .get(address, &format!("/v1/reaches/{wanted}/key.pem"))
                 .await

@@ -73,7 +73,7 @@ fn a_true_history_passes_and_the_report_says_what_no_page_covers() {
     let report = verdict_on(&true_lines()).unwrap();
     let (covered, uncovered) = (FIRST..=END - 6, Some(END - 5..=END - 1));
     let expected = Report {
-        datums: vec![(FIRST, None)],
+        datums: vec![(FIRST + 1, None)],
         reach: REACH,
         pages: 3,
         covered,
