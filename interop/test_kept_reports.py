@@ -3,6 +3,7 @@
 import csv
 import io
 import json
+import shutil
 import subprocess
 import time
 from pathlib import Path
@@ -46,7 +47,7 @@ def test_the_crest_of_an_outage_reaches_the_relay_though_the_stations_crash(tmp_
 
 
 def report_files(basin: SmallBasin, name: str) -> list[Path]:
-    return sorted(basin.config_file(name).parent.glob("data/r01/reports/*.reports"))
+    return sorted(basin.config_file(name).parent.glob("data/**/*.reports"))
 
 
 def test_a_witness_deletes_old_reports_only_on_the_receipts_of_all_its_relays(
@@ -87,3 +88,20 @@ def test_a_witness_deletes_old_reports_only_on_the_receipts_of_all_its_relays(
         restart_with_an_old_file()
         wait_for("its deletion", lambda: not old.exists())
         assert newest.exists()
+
+
+def test_spare_reports_outlast_the_disk_of_one_witness_after_another(tmp_path: Path) -> None:
+    with small_basin(tmp_path, witnesses=2, period_ms=500, delta_ms=35) as basin:
+        basin.up()
+        epoch = basin.next_outcome()["epoch"]
+        basin.kill("relay1")
+        path = f"/v1/reaches/r01/reports?from={epoch}&to={epoch}&raw=yes"
+        for name in ["w2", "w1"]:
+            wait_for(
+                "the other's file", lambda: all(report_files(basin, it) for it in ["w1", "w2"])
+            )
+            time.sleep(1.5)
+            basin.kill(name)
+            shutil.rmtree(report_files(basin, name)[0].parent)
+            basin.start(name)
+            wait_for(f"the reports at {name}", lambda name=name: get_json(basin.url(path, name)))

@@ -172,6 +172,12 @@ impl Findings {
             self.of("identity", config.home().check_is_writable());
         }
         self.of("pid_file", config.pid_file.as_deref().map_or(Ok(()), check_place));
+        if config.relays.is_empty() {
+            self.notes.push(
+                "`relays` is empty, so this witness deletes no old reports: list every relay"
+                    .into(),
+            );
+        }
         self.node(config.home(), "charters", &config.charters, Some(config));
     }
 

@@ -41,12 +41,12 @@ pub struct Arrival {
 
 impl fmt::Display for Arrival {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let OutcomeJson { reach, epoch, time_ms, verdict, undecided, .. } = self.outcome;
+        let OutcomeJson { reach, epoch, time_ms, verdict, undecided, datum, .. } = self.outcome;
         write!(f, "{}  {reach}  epoch {epoch}  ", show::time(time_ms))?;
         match verdict {
             Verdict::Signed { level_mm, .. } => {
                 let (level, latency) = (show::level(level_mm), show::duration(self.latency_ms));
-                write!(f, "{level:>8}  signed, verified after {latency}")
+                write!(f, "{level:>8}{}  signed, verified after {latency}", show::above(datum))
             }
             Verdict::Missed => write!(f, "missed, says {}", self.server),
             Verdict::Unknown if undecided => write!(f, "undecided, says {}", self.server),

@@ -67,7 +67,7 @@ fn record(reach: &Reach, reports: Vec<ReportEventJson>) -> Result<(), Untaken> {
         if epoch >= archive.open_epoch() || is_signed && files.has_deleted(epoch) {
             continue;
         }
-        let news = genuine_news(reach, epoch, &[report]);
+        let news = genuine_news((archive, &reach.roster_at(epoch)), epoch, &[report]);
         if !news.is_empty() {
             archive.record_reports(epoch, &news)?;
             without_a_reading.extend((!is_signed).then_some(epoch));

@@ -35,6 +35,7 @@ mod report_retention;
 mod reported_events;
 mod reports;
 mod seek;
+pub mod spares;
 mod stages;
 mod sweep;
 mod verifier;

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use basin_archive::wire::{ReportEventJson, ReportJson, ReportsJson};
 use basin_archive::{Archive, StoreError};
+use basin_protocol::roster::KnownRoster;
 use basin_reading::{Epoch, SignedReport, SignedVoucher};
 use tokio::time::timeout;
 
@@ -54,22 +55,34 @@ async fn take_live(reach: &Reach, ReportEventJson { epoch, report }: ReportEvent
         let archive = reach.archive.clone();
         reach.disk.aside(move || archive.publish_reports(epoch, &[])).await.ok();
     }
-    if let news @ [_] = &genuine_news(reach, epoch, &[report])[..] {
+    if let news @ [_] =
+        &genuine_news((&reach.archive, &reach.roster_at(epoch)), epoch, &[report])[..]
+    {
         reach.archive.publish_reports(epoch, news);
     }
 }
 
-/// The claims that the relay lacks, and that a station of the epoch's roster has signed.
+/// The claims that the archive lacks, and that a station of the epoch's roster has signed.
 ///
 /// A bad signature is not held against the source. Witnesses check by ZIP 215, so an honest one may pass
 /// on a liar's signature that the strict check here, and so an outside library, refuses.
-pub fn genuine_news(reach: &Reach, epoch: Epoch, claims: &[ReportJson]) -> Vec<SignedReport> {
-    let (roster, held) = (reach.roster_at(epoch), reach.archive.reports(epoch));
+pub fn genuine_news(
+    (archive, roster): (&Archive, &KnownRoster),
+    epoch: Epoch,
+    claims: &[ReportJson],
+) -> Vec<SignedReport> {
+    let held = archive.reports(epoch);
     let claimed = roster.stations.iter().filter_map(|station| {
         Some(claims.iter().find(|it| it.station == station.name)?.signed_by(station.key))
     });
     let news = claimed.filter(|report| held.iter().all(|it| it.station != report.station));
     news.filter(|it| it.verify(roster.charter_scope.0, epoch, roster.annex.scale).is_ok()).collect()
+}
+
+/// Whether the archive's key has signed this voucher, for its reach.
+pub fn is_own(archive: &Archive, signed: &SignedVoucher) -> bool {
+    signed.voucher.reach == archive.reach()
+        && archive.keyed().is_some_and(|it| signed.verify(&it.key).is_ok())
 }
 
 /// Takes what a source has of these epochs, which fit one answer.
@@ -93,8 +106,7 @@ fn record(
     let archive = &reach.archive;
     for json in epochs.filter_map(|epoch| answer.iter().find(|it| it.outcome.epoch == epoch)) {
         if let Some(signed) = json.voucher.clone().map(SignedVoucher::from)
-            && signed.voucher.reach == archive.reach()
-            && archive.keyed().is_some_and(|it| signed.verify(&it.key).is_ok())
+            && is_own(archive, &signed)
         {
             // Its newcomers' reports would be dropped, and the epoch would no longer look like a gap.
             if signed.voucher.from_epoch > reach.newest_roster().from_epoch {
@@ -102,7 +114,11 @@ fn record(
             }
             archive.keep_voucher(signed.into())?;
         }
-        let news = genuine_news(reach, json.outcome.epoch, &json.reports);
+        let news = genuine_news(
+            (archive, &reach.roster_at(json.outcome.epoch)),
+            json.outcome.epoch,
+            &json.reports,
+        );
         if !news.is_empty() {
             reach.fetched_reports.note(json.outcome.epoch);
             archive.record_reports(json.outcome.epoch, &news)?;

@@ -1,11 +1,12 @@
-//! A daemon's slow chores, in a thread beside it: changing to the next wire format, and deleting old
-//! history and reports.
+//! A daemon's slow chores, in a thread beside it: changing to the next wire format, deleting old
+//! history and reports, and copying spare reports.
 
 mod changeover;
 mod programs;
 mod pruning;
 mod readiness;
 mod receipts;
+mod spares;
 
 use std::path::Path;
 use std::time::Duration;
@@ -34,6 +35,7 @@ pub fn start(role: Role, config: &Path) -> Result<Upkeep> {
             never = readiness::watch(&programs, &upkeep) => match never {},
             never = pruning::run(&client, &upkeep) => match never {},
             never = receipts::run(&client, &upkeep, &config), if role == Role::Witness => match never {},
+            never = spares::run(&client, &upkeep), if role == Role::Witness => match never {},
             () = changeover::wait(role, &client, &upkeep) => programs.change_to_next(),
         }
     };

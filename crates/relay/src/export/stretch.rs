@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use basin_archive::wire::{OutcomeJson, PageJson, Verdict};
+use basin_archive::wire::{DatumName, OutcomeJson, PageJson, Verdict};
 use basin_reading::{Epoch, Outcome, Page, SignedPage};
 use serde::Serialize;
 
@@ -15,6 +15,8 @@ use crate::audit::is_page_due;
 pub struct Stretch {
     epochs: RangeInclusive<Epoch>,
     outcomes: BTreeMap<Epoch, Outcome>,
+    /// Of the readings, by the word of the server that gave each.
+    datums: BTreeMap<Epoch, DatumName>,
     /// The epochs that a server has called so.
     undecided: BTreeSet<Epoch>,
     /// By first epoch.
@@ -40,8 +42,8 @@ impl Lines {
 
 impl Stretch {
     pub fn new(epochs: RangeInclusive<Epoch>) -> Self {
-        let (outcomes, undecided, pages, answered) = Default::default();
-        Self { epochs, outcomes, undecided, pages, answered }
+        let (outcomes, datums, undecided, pages, answered) = Default::default();
+        Self { epochs, outcomes, datums, undecided, pages, answered }
     }
 
     /// Takes one server's genuine pages, and its outcomes up to the first forgery.
@@ -61,7 +63,7 @@ impl Stretch {
             }
         }
         let (mut news, mut readings) = (Vec::new(), Vec::new());
-        for OutcomeJson { epoch, verdict, undecided, .. } in
+        for OutcomeJson { epoch, verdict, undecided, datum, .. } in
             claims.into_iter().take(STRETCH_EPOCHS as usize)
         {
             if !self.epochs.contains(&epoch) || self.is_signed(epoch) {
@@ -73,17 +75,19 @@ impl Stretch {
                 Verdict::Missed => Outcome::Missed,
                 Verdict::Unknown => continue,
             };
-            news.push((epoch, outcome));
+            news.push((epoch, outcome, datum));
             let line = OutcomeJson::new(export.reach, export.schedule, epoch, Some(outcome));
             readings.extend(line.signed_reading());
         }
         let mut are_genuine = verifier.verify_each(&readings).into_iter();
-        for (epoch, outcome) in news {
+        for (epoch, outcome, datum) in news {
             if outcome != Outcome::Missed && are_genuine.next() != Some(true) {
                 break;
             }
             if !self.is_signed(epoch) {
                 self.outcomes.insert(epoch, outcome);
+                self.datums
+                    .extend(datum.filter(|_| outcome != Outcome::Missed).map(|it| (epoch, it)));
             }
         }
     }
@@ -92,6 +96,7 @@ impl Stretch {
     pub fn lines(&self, export: &Export) -> Lines {
         let json = |it| OutcomeJson {
             undecided: self.is_undecided(it),
+            datum: self.datums.get(&it).copied(),
             ..OutcomeJson::new(export.reach, export.schedule, it, self.outcome(it))
         };
         let mut lines = Lines::default();

@@ -361,3 +361,19 @@ async fn the_first_witness_to_fill_a_gap_cannot_leave_reports_out() {
     rig.start(1..2);
     until_holding(&relay, epoch, 30).await;
 }
+
+/// With so many seats and epochs, a week of reports fits no disk.
+#[tokio::test]
+async fn a_witness_whose_reports_will_fill_its_disk_within_a_week_is_unhealthy() {
+    let group = Group::on(Schedule { period_ms: 10, phase_ms: 0 });
+    let mut node = Node::new(1, group.schedule);
+    let reports = node.archive.dir().join("reports");
+    fs::create_dir(&reports)
+        .and_then(|()| fs::write(reports.join("v2-0000000001.reports"), ""))
+        .unwrap();
+    node.archive.keep_spare_reports(1 << 20);
+    node.record(&[group.reading(group.now())]);
+    node.serve();
+    let refusal = client().get(&node.member.http, "/healthz").await.unwrap().success().unwrap_err();
+    assert!(refusal.to_string().contains("full within a week"), "{refusal}");
+}
