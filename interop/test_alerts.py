@@ -23,6 +23,7 @@ def read_alerts(basin) -> list[ElementTree.Element]:
     for entry in reversed(feed.entries):
         (link,) = (link for link in entry.links if link.type == "application/cap+xml")
         document = get(basin.url(link.href.removeprefix("https://river.example.org")))
+        assert entry.id == link.href
         schema = capvalidator.check_schema(document)
         assert schema.passed, schema.message
         alerts.append(ElementTree.fromstring(document))
@@ -71,7 +72,8 @@ def test_a_flood_raises_one_valid_signed_alert_for_each_change_of_stage(tmp_path
             ["Update", "Minor", "AllClear", f"{AWKWARD_NAME}: all clear"],
         ]
         names = [",".join(field(a, p) for p in ("sender", "identifier", "sent")) for a in alerts]
-        assert [field(alert, "references") for alert in alerts] == [None, *names[:-1]]
+        earlier = [" ".join(names[:at]) or None for at in range(len(names))]
+        assert [field(alert, "references") for alert in alerts] == earlier
         for alert in alerts:
             sent, expires = (field(alert, path) for path in ("sent", "info/expires"))
             lifetime = datetime.fromisoformat(expires) - datetime.fromisoformat(sent)

@@ -1,6 +1,5 @@
 // A large basin's first page: the most severe warnings, and a search of all the reaches.
 
-import { savePage } from "./memory.js";
 import { keepFresh } from "./polling.js";
 
 const part = (id) => document.getElementById(id);
@@ -22,4 +21,3 @@ function search({ target }) {
 part("search").hidden = false;
 part("search").addEventListener("input", search);
 keepFresh("/summary.html", "body > *");
-savePage().catch(console.warn);

@@ -14,10 +14,15 @@ function nextStage({ stages, hysteresis_mm }, held, { level_mm }) {
 /** Whether the river is at no stage after this reading, whatever came before. */
 export const isCalm = (info, reading) => !nextStage(info, { level_mm: Infinity }, reading);
 
+/** Liars may have moved a level whose bound is wide. The relay names it as a turn if the reports bear it out. */
+const counts = (info, reading) => reading && isOnDatum(info, reading) && !(reading.bound_mm > info.narrow_mm);
+
+export const higher = (one, other) => (heightOf(other) > heightOf(one) ? other : one);
+
 /** The stage after these readings, and the last of them that raised it and that lowered it. */
 export function courseOf(info, readings) {
   const course = {};
-  for (const reading of readings.filter((it) => it && isOnDatum(info, it)).sort((a, b) => a.epoch - b.epoch)) {
+  for (const reading of readings.filter((it) => counts(info, it)).sort((a, b) => a.epoch - b.epoch)) {
     const stage = nextStage(info, course.stage, reading);
     if (heightOf(stage) > heightOf(course.stage)) course.rose = reading;
     if (heightOf(stage) < heightOf(course.stage)) course.fell = reading;

@@ -2,9 +2,11 @@
 //
 // The flood stage follows from checked readings alone, however old. Only a newer one lifts a warning:
 // not silence, a forgery, a replay, a reload or a relay that knows less.
+//
+// The relay's word for a stage that the gauges' reports prove can add a warning, and can lift only its own.
 
-import { courseOf, isCalm, isOnDatum } from "./course.js";
-import { savedReading, savedTurns, saveReadings } from "./memory.js";
+import { courseOf, higher, isCalm, isOnDatum } from "./course.js";
+import { savedBracketed, savedReading, savedTurns, saveReadings } from "./memory.js";
 import { followSettings } from "./page.js";
 import { verifierFor } from "./verify.js";
 import { duration, marks, metres, trend, zonedClock } from "./words.js";
@@ -12,9 +14,12 @@ import { duration, marks, metres, trend, zonedClock } from "./words.js";
 export class Gauge {
   /** The newest reading that passed the check; an older one never replaces it. */
   latest = null;
-  /** The checked readings that the trend is measured from. */
+  /** The checked reading that the trend is measured from, and whether the relay calls the river steady. */
   earlier = null;
-  recent = null;
+  isSteady = false;
+  /** The relay's newest word for the stage that brackets prove, and its sentence on the reports. */
+  bracketed = null;
+  reports = null;
   /** Whether the last reading offered failed the check. */
   forged = false;
   /** The stage, and the checked readings that last raised and lowered it. */
@@ -44,9 +49,16 @@ export class Gauge {
 
   /** Takes the reading that an earlier visit or another tab saved, if it is newer. */
   async recall() {
+    this.takeBracketed(savedBracketed(this.info));
     const saved = savedReading(this.info);
     if (!this.isNewer(saved) || !(await this.isGenuine(saved))) return;
     this.take([saved, ...(await this.newTurns(savedTurns(this.info)))]);
+  }
+
+  /** A word that is dated in the future would outrank every true one, so it outranks none. */
+  takeBracketed(word) {
+    const isAhead = this.bracketed?.time_ms > Date.now() + this.info.stale_after_ms;
+    if (word && (isAhead || !(word.time_ms < this.bracketed?.time_ms))) this.bracketed = word;
   }
 
   get turns() {
@@ -69,16 +81,16 @@ export class Gauge {
   }
 
   /** Takes what the server calls its latest reading, and any that it gives for the trend and the stage. */
-  async offer({ latest, earlier, recent, turns, stage_epochs }) {
-    if (latest?.status !== "signed") return;
+  async offer({ latest, stage_epochs, ...past }) {
     if (this.isOutdatedBy({ latest, stage_epochs })) return void followSettings().catch(console.warn);
+    if (latest?.status !== "signed") return this.offerPast(past);
     this.forged = !(await this.isGenuine(latest));
     if (this.forged) return;
     if (latest.epoch > (this.arrivals[0]?.epoch ?? -1)) {
       const wasStale = Date.now() - latest.time_ms > this.info.stale_after_ms;
       this.arrivals = [{ epoch: latest.epoch, at_ms: performance.now(), wasStale }, ...this.arrivals.slice(0, 2)];
     }
-    await this.offerPast({ earlier, recent, turns }, [latest]);
+    await this.offerPast(past, [latest]);
   }
 
   /** Whether the datum may have changed since this page was written, so that its stages no longer fit. */
@@ -87,15 +99,16 @@ export class Gauge {
     return stage_epochs.start !== this.info.stage_epochs.start || !isOnDatum({ stage_epochs }, latest);
   }
 
-  async offerPast({ latest, earlier, recent, turns, stage_epochs }, checked = []) {
+  async offerPast({ latest, earlier, is_steady, turns, bracketed, reports, stage_epochs }, checked = []) {
     if (this.isOutdatedBy({ latest, stage_epochs })) return;
     const readings = [...checked, ...(await this.newTurns(turns))];
     await this.recall();
     this.take(readings);
     this.knowsPast ||= Boolean(turns);
-    if (readings.length) saveReadings(this.info, this.latest, this.turns);
-    if (await this.isGenuine(earlier)) this.earlier = earlier;
-    if (await this.isGenuine(recent)) this.recent = recent;
+    this.takeBracketed(bracketed);
+    if (reports !== undefined) this.reports = reports;
+    if (readings.length || bracketed) saveReadings(this.info, this.latest, this.turns, this.bracketed);
+    if (earlier === null || (await this.isGenuine(earlier))) [this.earlier, this.isSteady] = [earlier, is_steady];
   }
 
   /** Age goes by this device's clock: a server that replays old readings would lie about its own. */
@@ -109,15 +122,20 @@ export class Gauge {
     return Math.abs(this.age_ms) > this.info.stale_after_ms ? "stale" : "verified";
   }
 
-  /** The flood stage of the newest checked reading, whatever has happened since. */
+  /** The flood stage of the newest checked reading, whatever has happened since, or a higher one of a bracket. */
   get stage() {
-    return this.course.stage;
+    return higher(this.course.stage, this.info.stages.find((it) => it.level_mm === this.bracketed?.stage_mm));
+  }
+
+  get reportsText() {
+    const isFresh = Math.abs(Date.now() - this.reports?.time_ms) <= this.info.stale_after_ms;
+    return isFresh ? this.reports.text : "";
   }
 
   draw() {
     const { state, stage } = this;
     const severity = state === "verified" ? stage?.severity : "";
-    fill(this.card, { state, severity: severity ?? "" }, this.texts());
+    fill(this.card, { state, severity: severity ?? "" }, { ...this.texts(), reports: this.reportsText });
     this.banner.hidden = !stage;
     if (stage) fill(this.banner, { state, severity: stage.severity }, this.warningTexts());
     const { fell } = this.course;
@@ -127,18 +145,27 @@ export class Gauge {
   }
 
   warningTexts() {
-    const { state, stage, age_ms } = this;
-    const level = `${metres(this.latest.level_mm)}\u00a0m`;
-    const isAgeKnown = age_ms >= -this.info.stale_after_ms;
-    const when = isAgeKnown ? `${duration(age_ms)} ago` : "at an unknown time";
+    const { stage } = this;
     return {
       title: `${marks(stage)} ${this.info.rehearsal ? `[${this.info.rehearsal}] ` : ""}${stage.name}`,
       advice: stage.instruction ?? "",
-      age:
-        state === "verified"
-          ? `${level}, measured ${when}. ${trend(this)}.`
-          : `⚠ Last checked reading: ${level}, ${when}. This warning stands until a newer one lifts it.`,
+      age: stage === this.course.stage ? this.checkedGrounds() : this.reportedGrounds(),
     };
+  }
+
+  reportedGrounds() {
+    const age = duration(Date.now() - this.bracketed.time_ms);
+    return `By the gauges' reports of ${age} ago, which the server has checked. ${this.reportsText}`;
+  }
+
+  checkedGrounds() {
+    const { state, age_ms } = this;
+    const level = `${metres(this.latest.level_mm)}\u00a0m`;
+    const isAgeKnown = age_ms >= -this.info.stale_after_ms;
+    const when = isAgeKnown ? `${duration(age_ms)} ago` : "at an unknown time";
+    return state === "verified"
+      ? `${level}, measured ${when}. ${trend(this)}.`
+      : `⚠ Last checked reading: ${level}, ${when}. This warning stands until a newer one lifts it.`;
   }
 
   texts() {

@@ -78,5 +78,7 @@ export function hydrograph(element, info) {
   };
   const plot = new uPlot(options, [[], []], element);
   new ResizeObserver(() => plot.setSize(size())).observe(element);
+  // The axes keep the colours that they were last measured with.
+  matchMedia("(prefers-color-scheme: dark)").addEventListener("change", () => plot.redraw(true, true));
   return (all) => plot.setData([all.map((p) => p.time_ms / 1000), all.map((p) => p.level_mm)]);
 }

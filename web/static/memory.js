@@ -23,14 +23,29 @@ export const savedTurns = (info) => saved(`turns of ${nameOf(info)}`);
 /** The key and the stages with which the reach's last reading was saved. */
 export const savedSettings = (reach) => saved(`settings ${reach}`);
 
-export function saveReadings(info, reading, turns) {
+/** The relay's last word for the stage that the gauges' reports prove. */
+export const savedBracketed = (info) => saved(`bracketed ${nameOf(info)}`);
+
+export function saveReadings(info, reading, turns, bracketed) {
   try {
     localStorage.setItem(nameOf(info), JSON.stringify(reading));
     localStorage.setItem(`turns of ${nameOf(info)}`, JSON.stringify(turns));
+    localStorage.setItem(`bracketed ${nameOf(info)}`, JSON.stringify(bracketed));
     localStorage.setItem(`settings ${info.reach}`, JSON.stringify(info));
   } catch (error) {
     console.warn(error);
   }
+}
+
+/** Puts these fresh parts into the saved copy of this page. */
+export async function saveParts(parts) {
+  const copy = navigator.serviceWorker && (await caches.match(location.pathname, { ignoreVary: true }));
+  if (!copy) return;
+  const page = new DOMParser().parseFromString(await copy.text(), "text/html");
+  for (const part of parts) page.getElementById(part.id)?.replaceWith(part);
+  const headers = { "content-type": "text/html; charset=utf-8", "content-security-policy": "default-src 'self'" };
+  const text = `<!doctype html>${page.documentElement.outerHTML}`;
+  await (await caches.open(ASSETS)).put(location.pathname, new Response(text, { headers }));
 }
 
 /** Saves this page and its files for offline.js to serve. Browsers allow that only over https. */

@@ -2,6 +2,8 @@
 //
 // Pages poll rather than hold a stream open, so that an ordinary cache can answer for the relay.
 
+import { savePage, saveParts } from "./memory.js";
+
 const REQUEST_TIMEOUT_MS = 10_000;
 const PARTS_EVERY_MS = 5000;
 const SILENT_AFTER_MS = 20_000;
@@ -27,15 +29,19 @@ export async function repeat(gap_ms, step) {
   }
 }
 
-/** Keeps replacing this page's parts by those at the path, and shows #silent while that fails. */
+/** Keeps replacing this page's parts by those at the path, in its saved copy too, and shows #silent while that fails. */
 export function keepFresh(path, selector, prepare = () => {}) {
   let [heard_ms, hasHeard] = [Date.now(), false];
   const tell = () => (document.getElementById("silent").hidden = Date.now() - heard_ms < SILENT_AFTER_MS);
   setInterval(tell, 1000);
+  let saving = savePage().catch(console.warn);
   repeat(PARTS_EVERY_MS, async () => {
     // A saved copy may be of any age.
     const page = await getPage(path).finally(() => hasHeard || (heard_ms = -Infinity));
-    for (const fresh of page.querySelectorAll(selector)) {
+    const parts = [...page.querySelectorAll(selector)];
+    const copies = parts.map((part) => part.cloneNode(true));
+    saving = saving.then(() => saveParts(copies)).catch(console.warn);
+    for (const fresh of parts) {
       prepare(fresh);
       const shown = document.getElementById(fresh.id);
       // A link that is replaced loses the keyboard's focus.

@@ -1,5 +1,9 @@
 // Numbers, put the way a resident would say them.
 
+/** Limits on the relay's word for the trend, which may be old or false. */
+const OLDEST_TREND_MS = 20 * 60_000;
+const MOST_STEADY_MM = 50;
+
 /** Rounds down, so that a level below a stage never reads as that stage. */
 export const metres = (level_mm) => (Math.floor(level_mm / 10) / 100).toFixed(2);
 
@@ -32,20 +36,12 @@ export function duration(ms) {
 
 export const count = (n, one, many = `${one}s`) => `${n}\u00a0${n === 1 ? one : many}`;
 
-/** The change since the earlier reading, unless the river has since turned: then since the recent one. */
-export function trend({ earlier, recent, latest, info }) {
-  const way = ({ level_mm }) => Math.sign(Math.trunc((latest.level_mm - level_mm) / info.steady_mm));
-  const hasTurned = earlier && recent && way(recent) && way(recent) !== way(earlier);
-  return change(hasTurned ? recent : earlier, latest, info);
-}
-
-function change(earlier, latest, { trend_ms, steady_mm, steady_after_ms }) {
-  const unknown = "Trend not known yet";
+/** The relay chooses the earlier reading (crates/residents/src/page/trend.rs). Both readings are checked. */
+export function trend({ earlier, isSteady, latest }) {
   const span_ms = earlier ? latest.time_ms - earlier.time_ms : 0;
-  if (span_ms <= 0 || span_ms > 2 * trend_ms) return unknown;
-  const change_mm = latest.level_mm - earlier.level_mm;
-  // Even a flood rises little in a few seconds.
-  if (Math.abs(change_mm) < steady_mm) return span_ms < steady_after_ms ? unknown : "→ Steady";
+  const change_mm = latest.level_mm - earlier?.level_mm;
+  if (span_ms <= 0 || span_ms > OLDEST_TREND_MS || !(isSteady || change_mm)) return "Trend not known yet";
+  if (isSteady && Math.abs(change_mm) < MOST_STEADY_MM) return "→ Steady";
   return `${change_mm > 0 ? "↗ Up" : "↘ Down"} ${height(change_mm)} in ${duration(span_ms)}`;
 }
 

@@ -213,9 +213,11 @@ impl Relay {
         });
         let fault = fault.or(self.opener.report(&self.archives()));
         reaches.iter().for_each(|it| it.archive.set_process_fault(fault.clone()));
+        let mut fallback = None;
         if let Some(settings) = settings.clone() {
             let residents = Residents::new(settings, &config.http, &self.alerts, self.archives());
             server = server.routes(residents.routes().merge(stage_routes.unwrap_or_default()));
+            fallback = Some(residents.fallback());
             for peer in &config.peers {
                 let (client, borrower) = (self.services.client.clone(), residents.borrower());
                 alerting.spawn(crate::peers::borrow_alerts(client, peer.clone(), borrower));
@@ -233,7 +235,8 @@ impl Relay {
             }
             alerting.spawn(rule.run());
         }
-        Ok(server.wrap(move |router| wrap(router)).on_request(move |reach, request| {
+        let wrap = move |router| wrap(fallback.into_iter().fold(router, Router::fallback_service));
+        Ok(server.wrap(wrap).on_request(move |reach, request| {
             if let (Some(queue), Request::Wanted(epoch)) = (wanted.get(&reach), request) {
                 queue.send(epoch).ok();
             }

@@ -9,6 +9,7 @@ mod memory;
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::response::Response;
@@ -19,10 +20,14 @@ use basin_reading::{Datum, Epoch, ReachId};
 use basin_residents::{Config, Place, StagesByDatum};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use self::memory::{Memory, Remembered};
 use crate::reach::Reach;
 use crate::seek::has_all_rosters;
+
+/// Reports may change the datum, though no outcome comes.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 type Listed = BTreeMap<ReachId, StagesByDatum>;
 
@@ -81,7 +86,7 @@ impl Stages {
         place: &mut Place,
         stated: &mut StagesByDatum,
     ) -> (Option<Datum>, Option<String>) {
-        let (rosters, epoch) = (reach.known_rosters(), newest_epoch(&reach.archive));
+        let (rosters, epoch) = (reach.known_rosters(), self.newest_epoch(&reach.archive));
         let (roster, mut warning) = (rosters.at(epoch), None);
         let datum = roster.annex.datum.as_ref();
         let last = match self.memory.of(place.reach) {
@@ -115,16 +120,28 @@ impl Stages {
 
     async fn ring_after(self, archive: Archive, datum: Option<Datum>, fault: Option<String>) {
         let mut changes = archive.changes();
-        while archive.roster_at(newest_epoch(&archive)).is_none_or(|it| it.annex.datum == datum) {
+        while archive
+            .roster_at(self.newest_epoch(&archive))
+            .is_none_or(|it| it.annex.datum == datum)
+        {
             archive.set_fault("stages", fault.clone().filter(|_| archive.latest().is_some()));
-            changes.changed().await.ok();
+            timeout(LOOK_EVERY, changes.changed()).await.ok();
         }
         self.outdated.notify_one();
     }
-}
 
-fn newest_epoch(archive: &Archive) -> Epoch {
-    archive.latest().map_or(Epoch::MAX, |it| it.epoch)
+    /// The epoch of the newest reading or bracket. A bracket is soon forgotten, so it is also no earlier than
+    /// the start of the datum whose stages were last in force.
+    fn newest_epoch(&self, archive: &Archive) -> Epoch {
+        let bracketed =
+            archive.newest_reported().and_then(|(epoch, it)| it.bracket().map(|_| epoch));
+        let Some(newest) = bracketed.max(archive.latest().map(|it| it.epoch)) else {
+            return Epoch::MAX;
+        };
+        let in_force =
+            self.memory.of(archive.reach()).usable.map(|it| it.stage_epochs(archive).start);
+        newest.max(in_force.filter(|it| *it <= archive.open_epoch()).unwrap_or(0))
+    }
 }
 
 async fn list(

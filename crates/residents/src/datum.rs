@@ -111,7 +111,7 @@ impl Place {
     }
 
     /// The epochs whose readings may be compared with the stages on the place's own `datum`.
-    pub(crate) fn stage_epochs(&self, archive: &Archive) -> Range<Epoch> {
+    pub fn stage_epochs(&self, archive: &Archive) -> Range<Epoch> {
         archive
             .last_run_of_rosters(|it| Datum::are_same(self.datum.as_ref(), it.annex.datum.as_ref()))
     }

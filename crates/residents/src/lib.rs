@@ -7,6 +7,7 @@ mod alerts;
 mod config;
 mod course;
 mod datum;
+mod evidence;
 mod page;
 mod words;
 
@@ -89,6 +90,11 @@ impl Residents {
         page::routes(self.basin.clone()).merge(alerts.unwrap_or_default())
     }
 
+    /// Answers for a path that no route has. A browser gets a page with a way back.
+    pub fn fallback(&self) -> Router {
+        Router::new().fallback(page::no_such_path).with_state(self.basin.clone())
+    }
+
     /// Follows each reach's stage and issues its alerts, until dropped.
     pub async fn watch(self) {
         join_all(self.tasks.into_iter().map(Task::run)).await;
@@ -118,6 +124,12 @@ impl Basin {
 
     fn place(&self, reach: &ReachId) -> &Place {
         &self.reaches[reach].place
+    }
+
+    /// The reaches with stages, of which another relay may have alerts that this one lacks.
+    fn lacking(&self) -> impl Iterator<Item = &Place> {
+        let behind = self.reaches.values().filter(|it| it.archive.is_behind()).map(|it| &it.place);
+        self.unopened.iter().chain(behind).filter(|it| self.feed.is_some() && !it.stages.is_empty())
     }
 
     /// The status of its warnings, if they are not real.

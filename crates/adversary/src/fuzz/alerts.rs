@@ -48,8 +48,12 @@ pub fn saved(input: &[u8]) {
     runtime.block_on(async {
         let watch = tokio::spawn(residents.watch());
         // Only a message of this release has such an id.
+        let is_new = |line: &str| {
+            let hash = line.strip_suffix("</id>").and_then(|it| it.rsplit('-').next());
+            hash.is_some_and(|it| it.len() == 16 && it.bytes().all(|it| it.is_ascii_hexdigit()))
+        };
         let warned = async {
-            while !document(&routes, "/alerts.atom").await.contains("    <id>urn:") {
+            while !document(&routes, "/alerts.atom").await.lines().any(is_new) {
                 tokio::task::yield_now().await;
             }
         };

@@ -508,10 +508,8 @@ async fn the_public_feed_has_both_floods_though_each_relay_lacks_one_of_their_re
 }
 
 #[tokio::test]
-#[should_panic(expected = "nginx does not list both")]
-async fn known_issue_the_public_feed_has_both_floods_though_the_relays_cannot_reach_each_other() {
-    let ended = timeout(Duration::from_secs(6), assert_that_the_feed_has_both_floods(false)).await;
-    assert!(ended.is_ok() && fs::exists(NGINX).unwrap(), "nginx does not list both");
+async fn each_reachs_feed_has_its_flood_though_the_relays_cannot_reach_each_other() {
+    assert_that_the_feed_has_both_floods(false).await;
 }
 
 async fn assert_that_the_feed_has_both_floods(are_in_touch: bool) {
@@ -553,15 +551,28 @@ async fn assert_that_the_feed_has_both_floods(are_in_touch: bool) {
         String::from_utf8(client().get(server, path).await.unwrap().body.into()).unwrap()
     };
     let has_both = |it: String| it.contains("r07: Flood") && it.contains("r08: Flood");
+    for reach in ["r07", "r08"] {
+        let (path, title) = (format!("/reaches/{reach}/alerts.atom"), format!("{reach}: Flood"));
+        eventually("its own feed", async || text(&nginx.http, &path).await.contains(&title)).await;
+    }
+    let whole = text(&nginx.http, "/alerts.atom").await;
+    let lacking = whole.split("may lack alerts of ").nth(1).expect(&whole);
+    for reach in ["r07", "r08"].into_iter().filter(|it| !whole.contains(&format!("{it}: Flood"))) {
+        assert!(lacking.contains(&format!("/reaches/{reach}/alerts.atom")), "{whole}");
+    }
+    if !are_in_touch {
+        return;
+    }
     for path in ["/alerts.atom", "/alerts.html"] {
         let lists_both = |it: String| has_both(it.replace("flood message", "Flood"));
         eventually("both are listed", async || lists_both(text(&nginx.http, path).await)).await;
     }
     let (feed, mut messages) = (text(&nginx.http, "/alerts.atom").await, String::new());
-    for link in feed.split('"').filter(|it| it.contains("/alerts/")) {
+    for link in feed.split('"').filter(|it| it.contains("/alerts/") && !it.contains("<id>")) {
         messages += &text(&nginx.http, link.strip_prefix("http://a").unwrap()).await;
     }
     assert!(has_both(messages));
-    assert!(!text(&relay.http, "/alerts.atom").await.contains("r08"), "it passes on a peer's word");
+    let direct = text(&relay.http, "/alerts.atom").await;
+    assert!(!direct.contains("/alerts/r08/"), "it passes on a peer's word");
     assert!(text(&relay.http, "/").await.contains("warnings of <a href=\"/reaches/r08\">"));
 }

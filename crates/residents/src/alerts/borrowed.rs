@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::given::ALERTS_KEPT;
-use super::message::{Document, Heading, RENEW_MS, urn};
+use super::message::{Document, Heading, RENEW_MS, entry_id};
 use crate::{Basin, Place};
 
 /// A reach's part of a relay's feed, oldest first and without the messages' text.
@@ -32,11 +32,7 @@ pub struct Borrower(pub(crate) Arc<Basin>);
 impl Borrower {
     /// The reaches to ask the peers about. It gives back what it has borrowed for any other.
     pub fn lacking(&self) -> Vec<ReachId> {
-        let Basin { reaches, unopened, feed, .. } = &*self.0;
-        let behind = reaches.values().filter(|it| it.archive.is_behind()).map(|it| &it.place);
-        let warned =
-            unopened.iter().chain(behind).filter(|it| feed.is_some() && !it.stages.is_empty());
-        let lacking = Vec::from_iter(warned.map(|it| it.reach));
+        let lacking = Vec::from_iter(self.0.lacking().map(|it| it.reach));
         self.edit(|all| all.extract_if(.., |(reach, _), _| !lacking.contains(reach)).count() > 0);
         lacking
     }
@@ -63,7 +59,7 @@ impl Borrower {
         let issuer = &self.0.feed.as_ref()?.issuer;
         theirs.epoch().filter(|_| theirs.sent_ms <= self.0.present_ms() + RENEW_MS)?;
         Some(Document {
-            entry_id: urn(&theirs.name),
+            entry_id: entry_id(issuer, place.reach, &theirs.name),
             heading: Heading { sender: issuer.sender.clone(), status: issuer.status, ..theirs },
             title: format!("{}: flood message", place.name),
             summary: "Another server has this message. Open it to see whether a warning stands."

@@ -3,16 +3,17 @@
 //! Relays that are set alike derive the same ones, but for the signatures, whenever they were up. So a consumer
 //! can drop the copies, and one relay can end another's warning. Nothing here is saved.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use basin_archive::Archive;
 use basin_archive::wire::{OutcomeJson, Verdict};
 use basin_reading::Epoch;
 
-use super::given::ALERTS_KEPT;
-use super::message::{Alert, Heading, RENEW_MS, Settings};
-use crate::course::{Course, is_calm};
+use super::given::MOST_REFERENCES;
+use super::message::{Alert, EXPIRE_MS, RENEW_MS, Settings};
+use crate::course::{Course, is_calm, is_flood};
+use crate::evidence::Evidence;
 
 /// A flood's start is sought so far back: two weeks at the usual period.
 const LOOK_BACK_EPOCHS: u64 = 14 * 17_280;
@@ -35,12 +36,27 @@ pub struct Common {
 }
 
 impl Common {
-    /// Begins at the last calm reading up to this epoch, since nothing before that matters.
+    /// Begins at the last calm reading up to this epoch at which every earlier message has expired, since no
+    /// later message names those.
     pub fn from_before(settings: &Settings, archive: &Archive, epoch: Epoch) -> Self {
         let start = settings.place.stage_epochs(archive).start;
         let earliest = archive.earliest_epoch().map(|it| it.max(start));
         let first = epoch.saturating_sub(LOOK_BACK_EPOCHS).max(earliest.unwrap_or(start));
-        let calm = outcomes(archive, first, epoch).rfind(|it| is_calm(&settings.place, *it));
+        let (place, mut calm, mut newest_calm) = (&settings.place, None, None);
+        for it in
+            outcomes(archive, first, epoch).rev().filter_map(|it| Evidence::of(it, archive, place))
+        {
+            if is_flood(place, it) {
+                (calm, newest_calm) = (None, None);
+            } else if is_calm(place, it) {
+                let newest: Evidence = *newest_calm.get_or_insert(it);
+                if newest.time_ms - it.time_ms >= EXPIRE_MS {
+                    calm = Some(newest);
+                    break;
+                }
+                calm = Some(it);
+            }
+        }
         let next = calm.map_or(first, |it| it.epoch);
         Self { next, is_whole: Some(next) == earliest, ..Self::default() }
     }
@@ -51,34 +67,38 @@ impl Common {
 
     /// Whether it renewed a warning by the clock, and the clock was wrong or readings were only late.
     pub fn has_renewed_too_soon(&self, archive: &Archive, latest: Epoch, now_ms: u64) -> bool {
-        let news = outcomes(archive, self.next, latest).find(|it| it.signed_reading().is_some());
+        let is_news =
+            |it: &OutcomeJson| it.signed_reading().is_some() || archive.bracket(it.epoch).is_some();
+        let news = outcomes(archive, self.next, latest).find(is_news);
         let bound_ms = news.map_or(now_ms, |it| it.time_ms.saturating_sub(1));
         self.alerts.back().is_some_and(|last| last.heading().sent_ms > bound_ms)
     }
 
     /// The `latest` reading comes from memory, so a disk that cannot be read silences no warning.
-    pub fn read_up_to(&mut self, settings: &Settings, archive: &Archive, latest: OutcomeJson) {
-        for held in outcomes(archive, self.next, latest.epoch) {
-            let outcome = if held.epoch == latest.epoch { latest } else { held };
-            match outcome.verdict {
-                // A bound changes as reports come and go, and must not make an alert a new one.
-                Verdict::Signed { .. } => {
-                    self.observe(settings, OutcomeJson { bound_mm: None, ..outcome })
-                }
-                Verdict::Missed => {}
-                Verdict::Unknown => {
-                    let joined = self.gaps.pop_if(|gap| gap.end() + 1 == outcome.epoch);
-                    self.gaps
-                        .push(joined.map_or(outcome.epoch, |gap| *gap.start())..=outcome.epoch);
-                    (self.is_whole, self.gap_ms) = (false, Some(outcome.time_ms));
-                }
+    pub fn read_up_to(&mut self, settings: &Settings, archive: &Archive, latest: Evidence) {
+        for outcome in outcomes(archive, self.next, latest.epoch) {
+            let is_latest = outcome.epoch == latest.epoch;
+            let evidence = if is_latest {
+                Some(latest)
+            } else {
+                Evidence::of(outcome, archive, &settings.place)
+            };
+            if outcome.verdict == Verdict::Unknown && evidence.and_then(Evidence::signed).is_none()
+            {
+                let joined = self.gaps.pop_if(|gap| gap.end() + 1 == outcome.epoch);
+                self.gaps.push(joined.map_or(outcome.epoch, |gap| *gap.start())..=outcome.epoch);
+            }
+            if let Some(evidence) = evidence {
+                self.observe(settings, evidence);
+            } else if outcome.verdict == Verdict::Unknown {
+                (self.is_whole, self.gap_ms) = (false, Some(outcome.time_ms));
             }
             self.next = outcome.epoch.saturating_add(1);
         }
         self.gaps.retain(|gap| latest.epoch.saturating_sub(*gap.end()) < LOOK_BACK_EPOCHS);
     }
 
-    fn observe(&mut self, settings: &Settings, reading: OutcomeJson) {
+    fn observe(&mut self, settings: &Settings, reading: Evidence) {
         self.renew_until(settings, reading.time_ms.saturating_sub(1));
         let warning = self.warning(settings).map(|it| it.heading().sent_ms);
         let is_due = warning.is_some_and(|sent_ms| sent_ms + RENEW_MS <= reading.time_ms);
@@ -102,25 +122,18 @@ impl Common {
         self.alerts.back().filter(|_| self.is_whole && self.course.stage(&settings.place).is_some())
     }
 
-    /// The unexpired warnings that no message will name, of those in the feed with the next one. A
-    /// consumer that has been away may still hold them.
-    fn ended_out_of_sight(&self, now_ms: u64) -> Vec<Heading> {
-        let newest = || self.alerts.iter().rev();
-        let named = BTreeSet::from_iter(
-            newest().take(ALERTS_KEPT - 1).flat_map(|it| &it.references).map(|it| &it.name),
-        );
-        let warnings = newest().skip(1).filter(|it| it.is_warning() && it.is_unexpired(now_ms));
-        warnings.map(Alert::heading).filter(|it| !named.contains(&it.name)).cloned().collect()
-    }
-
+    /// It names the unexpired messages that it makes untrue, since a consumer may have missed any of their successors.
     fn write(&mut self, settings: &Settings, sent_ms: u64, is_update: bool) {
         let Some(reading) = self.course.latest else { return };
         let last = self.alerts.back().filter(|_| is_update);
         let stages = [last.and_then(|it| it.stage.as_ref()), self.course.stage(&settings.place)];
-        let mut references =
-            if stages[1].is_none() { self.ended_out_of_sight(sent_ms) } else { Vec::new() };
-        references.extend(last.map(Alert::heading).cloned());
-        self.alerts.push_back(settings.write(sent_ms, reading, stages, references));
+        let is_warning = stages[1].is_some();
+        let unexpired = self.alerts.iter().rev().take_while(|it| it.is_unexpired(sent_ms));
+        let ended = unexpired.filter(|it| is_warning || it.is_warning());
+        let ended = ended.take(if is_warning { MOST_REFERENCES } else { MOST_ALERTS });
+        let mut references = Vec::from_iter(ended.map(Alert::heading).cloned());
+        references.reverse();
+        self.alerts.push_back(settings.write(sent_ms.into(), reading, stages, references));
         if self.alerts.len() > MOST_ALERTS {
             self.alerts.pop_front();
         }
@@ -136,6 +149,7 @@ fn outcomes(
     (0..reads).flat_map(move |read| {
         let start = first + read * EPOCHS_A_READ;
         let held = archive.outcomes(start..=last.min(start.saturating_add(EPOCHS_A_READ - 1)));
-        held.into_iter().enumerate().map(move |(at, it)| archive.json(start + at as u64, it))
+        let json = |epoch, it| OutcomeJson::new(archive.reach(), archive.schedule(), epoch, it);
+        held.into_iter().enumerate().map(move |(at, it)| json(start + at as u64, it))
     })
 }

@@ -17,7 +17,7 @@ use basin_reading::ReachId;
 use super::borrowed::Entries;
 use super::message::{Document, urn};
 use crate::page::{assets, html};
-use crate::{Basin, Issuer, render, words};
+use crate::{Basin, Issuer, Place, Severity, render, words};
 
 /// All that a basin of one area keeps. A phone could not show a nation's.
 const MAX_READABLE: usize = 640;
@@ -39,15 +39,12 @@ impl Feed {
     fn site_of(&self, is_borrowed: &bool) -> &str {
         if *is_borrowed && self.issuer.public_url.is_none() { "" } else { &self.site }
     }
-
-    fn id(&self) -> String {
-        urn(&self.issuer.sender)
-    }
 }
 
 pub fn routes(basin: Arc<Basin>, feed: Feed) -> Router {
     Router::new()
         .route("/alerts/{reach}/entries", get(entries))
+        .route("/reaches/{reach}/alerts.atom", get(list_of_reach))
         .route(
             "/alerts.atom",
             get(move |basin, sharing, request| list(basin, sharing, request, feed)),
@@ -63,8 +60,24 @@ pub fn routes(basin: Arc<Basin>, feed: Feed) -> Router {
 struct Listing<'a> {
     title: &'a str,
     feed: &'a Feed,
-    updated_ms: u64,
+    /// What its own address has before `/alerts.atom`.
+    path: String,
+    lacking: &'a [&'a Place],
     entries: Vec<Entry>,
+}
+
+impl Listing<'_> {
+    fn id(&self) -> String {
+        urn(&[&*self.feed.issuer.sender, &self.path].concat())
+    }
+
+    fn updated_ms(&self) -> u64 {
+        self.entries.first().map_or_else(now_ms, |(_, newest, _)| newest.heading.sent_ms)
+    }
+
+    fn answer(&self) -> Result<Response, Refusal> {
+        Ok(Cache::Polled.on(render("application/atom+xml", self)?))
+    }
 }
 
 #[derive(Template)]
@@ -72,7 +85,9 @@ struct Listing<'a> {
 struct ReadableListing<'a> {
     title: &'a str,
     heading: &'a str,
-    entries: Vec<Entry>,
+    lacking: &'a [&'a Place],
+    /// The warnings that stand come first, and are marked.
+    entries: Vec<(Entry, Option<Severity>)>,
 }
 
 /// With whether it is borrowed.
@@ -102,8 +117,40 @@ async fn readable_list(
     request: HeaderMap,
 ) -> Result<Response, Refusal> {
     let (title, heading, borrows) = (&basin.title, "Flood alerts", is_from_the_cache(&request));
-    let page = || html(&ReadableListing { title, heading, entries: newest_first(&basin, borrows) });
-    sharing.answer(&format!("alerts.html {borrows}"), basin.alerts_revision(), page).await
+    let lacking = &Vec::from_iter(basin.lacking());
+    let page = || {
+        let standing = |(reach, document, _): &Entry| {
+            let given = basin.reaches.get(reach)?.given.borrow();
+            let last = given.alerts.back().filter(|it| *it.heading() == document.heading)?;
+            last.stage.as_ref().map(|it| it.severity)
+        };
+        let entries = newest_first(&basin, borrows).into_iter().map(|it| (standing(&it), it));
+        let mut entries = Vec::from_iter(entries.map(|(severity, entry)| (entry, severity)));
+        entries.sort_by_key(|(_, severity)| Reverse(*severity));
+        html(&ReadableListing { title, heading, lacking, entries })
+    };
+    sharing.answer(&format!("alerts.html {borrows}"), version(&basin, lacking), page).await
+}
+
+fn version(basin: &Basin, lacking: &[&Place]) -> (u64, Vec<ReachId>) {
+    (basin.alerts_revision(), lacking.iter().map(|it| it.reach).collect())
+}
+
+/// Its path names the reach, so the cache takes it from whichever relay can vouch for that one.
+async fn list_of_reach(
+    State(basin): State<Arc<Basin>>,
+    Segments(reach): Segments<String>,
+    sharing: Sharing,
+) -> Result<Response, Refusal> {
+    let (reach, feed) = (basin.reach(&reach)?, basin.feed.as_ref().expect("the route needs one"));
+    let Place { reach: id, name, .. } = &reach.place;
+    let lacking = &Vec::from_iter(basin.lacking().filter(|it| it.reach == *id));
+    let atom = || {
+        let entries =
+            reach.given.borrow().documents().rev().map(|it| (*id, it.listed(), false)).collect();
+        Listing { title: name, feed, path: format!("/reaches/{id}"), lacking, entries }.answer()
+    };
+    sharing.answer(&format!("{id} alerts.atom"), version(&basin, lacking), atom).await
 }
 
 async fn list(
@@ -113,16 +160,14 @@ async fn list(
     feed: Feed,
 ) -> Result<Response, Refusal> {
     let borrows = is_from_the_cache(&request) && !basin.borrowed.borrow().is_empty();
+    let lacking = &Vec::from_iter(basin.lacking());
     let atom = |from_ms| {
         let mut entries = newest_first(&basin, borrows);
         entries.retain(|(_, it, _)| it.heading.expires_ms.is_none_or(|ms| from_ms < ms));
-        let updated_ms =
-            entries.first().map_or_else(now_ms, |(_, newest, _)| newest.heading.sent_ms);
-        let listing = Listing { title: &basin.title, feed: &feed, updated_ms, entries };
-        Ok(Cache::Polled.on(render("application/atom+xml", &listing)?))
+        Listing { title: &basin.title, feed: &feed, path: String::new(), lacking, entries }.answer()
     };
-    let (name, version) = (format!("alerts.atom {borrows}"), basin.alerts_revision());
-    if let Ok(whole) = sharing.clone().answer(&name, version, || atom(0)).await {
+    let (name, version) = (format!("alerts.atom {borrows}"), version(&basin, lacking));
+    if let Ok(whole) = sharing.clone().answer(&name, version.clone(), || atom(0)).await {
         return Ok(whole);
     }
     // Memory is short, and messages that have expired must not keep the others from the public.

@@ -122,14 +122,14 @@ pub fn read(json: &str, settings: &Settings, site: &str, now_ms: u64) -> io::Res
             settings,
             heading: author.heading(reading.epoch, reading.time_ms),
             site: Some(site),
-            reading,
+            reading: reading.into(),
             before: replaces.as_ref().map(|it| &it.stage),
             stage: stage.as_ref(),
             references: replaces.iter().map(|it| author.heading(it.epoch, it.time_ms)).collect(),
         };
         let entry_id = entry_id(&draft.heading);
         given.alerts.push_back(draft.finish(entry_id, String::new()));
-        given.course = given.course.with(place, reading.signed_reading().map(|_| reading));
+        given.course = given.course.with(place, reading.signed_reading().map(|_| reading.into()));
     }
     let renewal = given.alerts.back().and_then(|it| renewal_by_its_author(it, settings, now_ms));
     given.alerts.extend(renewal);
@@ -164,6 +164,7 @@ fn renewal_by_its_author(last: &Alert, settings: &Settings, now_ms: u64) -> Opti
     let (heading, stage, mut former) = (last.heading(), last.stage.as_ref()?, settings.clone());
     (former.issuer.sender, former.issuer.status) = (heading.sender.clone(), heading.status);
     let sent_ms = now_ms.max(heading.sent_ms);
-    (former.digest() != settings.digest())
-        .then(|| former.write(sent_ms, last.reading, [Some(stage); 2], vec![heading.clone()]))
+    (former.digest() != settings.digest()).then(|| {
+        former.write(sent_ms.into(), last.reading, [Some(stage); 2], vec![heading.clone()])
+    })
 }

@@ -13,17 +13,19 @@
 
 use std::collections::VecDeque;
 
-use basin_archive::wire::OutcomeJson;
 use basin_reading::Epoch;
 use serde::{Deserialize, Serialize};
 
 use super::common::Common;
-use super::message::{Alert, Document, Heading, RENEW_MS, Settings};
+use super::message::{Alert, Dates, Document, EXPIRE_MS, Heading, RENEW_MS, Settings};
 use crate::AlertStatus::Actual;
-use crate::course::{Course, height, level_mm};
+use crate::course::{Course, height};
+use crate::evidence::Evidence;
 use crate::{Severity, Stage};
 
 pub const ALERTS_KEPT: usize = 16;
+/// A warning names so many of the common messages before it, however often the river changes its stage.
+pub const MOST_REFERENCES: usize = 2 * ALERTS_KEPT;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Given {
@@ -40,12 +42,20 @@ pub struct Given {
 #[derive(Clone, Copy)]
 pub struct Moment {
     pub now_ms: u64,
+    /// Later than `now_ms` if the reach is silent, and the relay's clock is ahead of all that it can prove.
+    pub clock_ms: u64,
     /// A reading from before this is out of date.
     pub fresh_from_ms: u64,
     /// The readings before this epoch are on another datum.
     pub datum_from: Epoch,
     /// It has peers, and each says that the same warning stands there.
     pub is_upheld: bool,
+}
+
+impl Moment {
+    pub fn dates(self) -> Dates {
+        Dates { sent_ms: self.now_ms, clock_ms: self.clock_ms }
+    }
 }
 
 impl Given {
@@ -100,8 +110,16 @@ impl Given {
     fn first_to_follow(&self, common: &Common) -> usize {
         let mut alerts = common.alerts.iter();
         let last_ms = self.alerts.back().map(|it| it.reading.time_ms);
+        // Only this relay can name an all clear of its own, which must not stand beside the new flood.
+        let ends_each_all_clear = |first: &Alert| {
+            let mut standing = self.unended(first.heading().sent_ms).filter(|it| !it.is_warning());
+            standing.all(|it| first.references.contains(it.heading()))
+        };
         let begins_a_later_flood = |it: &Alert| {
-            it.references.is_empty() && Some(it.reading.time_ms) > last_ms && self.was_ever_due(it)
+            it.begins_a_flood
+                && Some(it.reading.time_ms) > last_ms
+                && self.was_ever_due(it)
+                && ends_each_all_clear(it)
         };
         let first = match self.warning() {
             Some(warning) => alerts.rposition(|it| it.is(warning)).map(|at| at + 1),
@@ -154,9 +172,12 @@ impl Given {
         }
         let must_be_repeated = |it: &Alert| {
             let is_due = at.now_ms.abs_diff(it.heading().sent_ms) >= RENEW_MS;
+            let is_due_by_the_clock = at.now_ms < at.clock_ms
+                && !it.is_unexpired(at.clock_ms.saturating_add(EXPIRE_MS - RENEW_MS));
             // Another relay may have ended it, by a lull among the readings that are lacking.
             let may_be_ended = common.gap_ms > Some(it.reading.time_ms) && !at.is_upheld;
             (is_due && !common.warning(settings).is_some_and(|common| common.is(it)))
+                || is_due_by_the_clock
                 || may_be_ended
                 || it.settings != settings.digest()
         };
@@ -176,8 +197,9 @@ impl Given {
         // The river has not fallen below a stage that has been moved, or is on another datum.
         let before = before.filter(|it| stages.contains(it) || Some(*it) == stage);
         is_needed.then(|| {
-            let references = self.references(settings, common, at, may_end);
-            settings.write(at.now_ms, latest, [before, stage], references)
+            let ends = |it: &Alert| if it.is_warning() { may_end(it) } else { stage.is_some() };
+            let references = self.references(settings, common, at, ends);
+            settings.write(at.dates(), latest, [before, stage], references)
         })
     }
 
@@ -192,11 +214,13 @@ impl Given {
 
     /// The warnings that it has given, and that have neither expired nor been ended.
     fn standing(&self, at: Moment) -> impl Iterator<Item = &Alert> {
+        self.unended(at.now_ms).filter(|it| it.is_warning())
+    }
+
+    fn unended(&self, now_ms: u64) -> impl Iterator<Item = &Alert> {
         let is_ended =
             |it: &Alert| self.alerts.iter().any(|by| by.references.contains(it.heading()));
-        self.alerts
-            .iter()
-            .filter(move |it| it.is_warning() && it.is_unexpired(at.now_ms) && !is_ended(it))
+        self.alerts.iter().filter(move |it| it.is_unexpired(now_ms) && !is_ended(it))
     }
 
     /// Whether readings that came late show a warning of the other relays that this one has not ended.
@@ -214,7 +238,7 @@ impl Given {
         })
     }
 
-    /// Every warning that a consumer may still hold, and that this relay may end.
+    /// Every message that a consumer may still hold, and that this relay may end.
     fn references(
         &self,
         settings: &Settings,
@@ -223,7 +247,7 @@ impl Given {
         may_end: impl Fn(&Alert) -> bool,
     ) -> Vec<Heading> {
         let known = self.alerts.iter().chain(newest(common));
-        let unexpired = known.filter(|it| it.is_warning() && it.is_unexpired(at.now_ms));
+        let unexpired = known.filter(|it| it.is_unexpired(at.now_ms));
         let ended = unexpired.chain(self.warning()).filter(|it| may_end(it)).map(Alert::heading);
         // A warning that never expires is named until the all clear, for consumers that were away.
         let named = self.warning().into_iter();
@@ -262,7 +286,7 @@ fn is_by(warning: &Alert, settings: &Settings) -> bool {
 fn may_end(
     warning: &Alert,
     settings: &Settings,
-    latest: OutcomeJson,
+    latest: Evidence,
     stage: Option<&Stage>,
     at: Moment,
 ) -> bool {
@@ -277,7 +301,7 @@ fn may_end(
 fn outranks(
     warning: &Alert,
     settings: &Settings,
-    latest: OutcomeJson,
+    latest: Evidence,
     stage: Option<&Stage>,
     at: Moment,
 ) -> bool {
@@ -290,11 +314,11 @@ fn outranks(
         && warning.stage.iter().all(|it| is_still_at(it, hysteresis_mm, latest))
 }
 
-fn is_still_at(stage: &Stage, hysteresis_mm: u32, latest: OutcomeJson) -> bool {
-    level_mm(latest) >= Some(stage.level_mm.saturating_sub_unsigned(hysteresis_mm))
+fn is_still_at(stage: &Stage, hysteresis_mm: u32, latest: Evidence) -> bool {
+    latest.high_mm() >= Some(stage.level_mm.saturating_sub_unsigned(hysteresis_mm))
 }
 
-/// Newest first. Bounds a message's references, however often the river changes its stage.
+/// Newest first.
 fn newest(common: &Common) -> impl Iterator<Item = &Alert> {
-    common.alerts.iter().rev().take(2 * ALERTS_KEPT)
+    common.alerts.iter().rev().take(MOST_REFERENCES)
 }

@@ -5,14 +5,15 @@
 //! The hash leaves out the reading's signature, since relays may hold different ones that are all valid.
 
 use askama::Template;
+use basin_archive::wire::Verdict;
 use basin_archive::wire::text::Text;
-use basin_archive::wire::{OutcomeJson, Verdict};
-use basin_reading::Epoch;
+use basin_reading::{Epoch, ReachId};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use uuid::Uuid;
 
-use crate::course::{height, level_mm};
+use crate::course::height;
+use crate::evidence::Evidence;
 use crate::{AlertStatus, Issuer, Place, Severity, Stage, words};
 
 pub const RENEW_MS: u64 = 30 * 60_000;
@@ -68,7 +69,7 @@ impl Document {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Alert {
     pub document: Document,
-    pub reading: OutcomeJson,
+    pub reading: Evidence,
     /// `None` is the all clear.
     pub stage: Option<Stage>,
     /// The digest of the [`Settings`] that it was written by.
@@ -77,6 +78,9 @@ pub struct Alert {
     #[serde(default)]
     pub hysteresis_mm: u32,
     pub references: Vec<Heading>,
+    /// It is a warning that follows no other warning.
+    #[serde(default)]
+    pub begins_a_flood: bool,
 }
 
 impl Alert {
@@ -95,6 +99,20 @@ impl Alert {
 
     pub fn is_unexpired(&self, now_ms: u64) -> bool {
         self.heading().expires_ms.is_some_and(|it| now_ms < it)
+    }
+}
+
+/// When a message is written.
+#[derive(Clone, Copy)]
+pub struct Dates {
+    pub sent_ms: u64,
+    /// The relay's clock, if it says that it is later. It may be right, so the expiry goes by it.
+    pub clock_ms: u64,
+}
+
+impl From<u64> for Dates {
+    fn from(sent_ms: u64) -> Self {
+        Self { sent_ms, clock_ms: sent_ms }
     }
 }
 
@@ -120,19 +138,19 @@ impl Settings {
     /// `before` is the stage of the warning that the new message follows.
     pub fn write(
         &self,
-        sent_ms: u64,
-        reading: OutcomeJson,
+        Dates { sent_ms, clock_ms }: Dates,
+        reading: Evidence,
         [before, stage]: [Option<&Stage>; 2],
         references: Vec<Heading>,
     ) -> Alert {
         let Issuer { sender, status, public_url } = self.issuer.clone();
-        let expires_ms = Some(sent_ms.saturating_add(EXPIRE_MS));
+        let expires_ms = Some(sent_ms.max(clock_ms).saturating_add(EXPIRE_MS));
         let heading = Heading { name: self.digest(), sender, status, sent_ms, expires_ms };
         let site = public_url.as_deref().map(|it| it.trim_end_matches('/'));
         let mut draft = Draft { settings: self, heading, site, reading, before, stage, references };
         let name =
             format!("{}-{}", reading.epoch, hex::encode(&hash(&draft.without_signature())[..8]));
-        let entry_id = urn(&name);
+        let entry_id = entry_id(&self.issuer, self.place.reach, &name);
         draft.heading.name = name;
         draft.finish(entry_id, self.digest())
     }
@@ -143,7 +161,13 @@ fn hash(text: &str) -> [u8; 16] {
     std::array::from_fn(|at| digest[at])
 }
 
-/// An Atom id, which must not depend on the relay that serves it.
+/// A message's Atom id. Some aggregators fetch the message from it, so it is the public address if there is one.
+pub fn entry_id(issuer: &Issuer, reach: ReachId, name: &str) -> String {
+    let address = |site: &String| format!("{}/alerts/{reach}/{name}", site.trim_end_matches('/'));
+    issuer.public_url.as_ref().map_or_else(|| urn(name), address)
+}
+
+/// An Atom id that does not depend on the relay that serves it.
 pub fn urn(name: &str) -> String {
     Uuid::new_v8(hash(name)).urn().to_string()
 }
@@ -155,7 +179,7 @@ pub struct Draft<'a> {
     pub heading: Heading,
     /// What the link to the page begins with.
     pub site: Option<&'a str>,
-    pub reading: OutcomeJson,
+    pub reading: Evidence,
     pub before: Option<&'a Stage>,
     pub stage: Option<&'a Stage>,
     pub references: Vec<Heading>,
@@ -167,9 +191,10 @@ impl Draft<'_> {
         let advice = self.instruction().map(|it| format!(" {it}")).unwrap_or_default();
         let summary = self.description() + &advice;
         let hysteresis_mm = self.settings.place.hysteresis_mm;
-        let Self { heading, reading, stage, references, .. } = self;
+        let Self { heading, reading, before, stage, references, .. } = self;
+        let (begins_a_flood, stage) = (before.is_none() && stage.is_some(), stage.cloned());
         let document = Document { heading, entry_id, title, summary, xml };
-        Alert { document, reading, stage: stage.cloned(), settings, hysteresis_mm, references }
+        Alert { document, reading, stage, settings, hysteresis_mm, references, begins_a_flood }
     }
 
     fn without_signature(&self) -> String {
@@ -188,7 +213,7 @@ impl Draft<'_> {
 
     /// After a change of the stages, a warning may be lowered though the river has not fallen.
     fn fallen_below(&self) -> Option<&Stage> {
-        self.before.filter(|it| height(self.stage).max(level_mm(self.reading)) < Some(it.level_mm))
+        self.before.filter(|it| height(self.stage).max(self.reading.high_mm()) < Some(it.level_mm))
     }
 
     fn headline(&self) -> String {
@@ -212,23 +237,34 @@ impl Draft<'_> {
             (None, Some(stage)) => crossing("reached", stage),
             (None, None) => "It is below every flood stage.".into(),
         };
-        format!(
-            "The river stood at {} m at {}. {news}",
-            words::metres(&level_mm(self.reading).unwrap_or_default()),
-            words::date_and_clock(&self.reading.time_ms),
-        )
+        let when = words::date_and_clock(&self.reading.time_ms);
+        let [low, high] = self.reading.range_mm().unwrap_or_default().map(|it| words::metres(&it));
+        match self.reading.bracket_mm {
+            None => format!("The river stood at {low} m at {when}. {news}"),
+            Some(_) => format!(
+                "The gauges' reports put the river between {low} and {high} m at {when}. {news}"
+            ),
+        }
     }
 
-    /// The fields of the signed text and the signature, from which anybody can check the alert.
+    /// What anybody needs to check the alert: the signed text's fields and the signature, or the epoch whose
+    /// reports give the bracket.
     fn parameters(&self) -> Vec<(&'static str, String)> {
         let reading = &self.reading;
-        let Verdict::Signed { level_mm, signature } = reading.verdict else { return Vec::new() };
-        vec![
+        let proof = match (reading.bracket_mm, reading.verdict) {
+            (Some([low_mm, high_mm]), _) => {
+                [("low_mm", low_mm.to_string()), ("high_mm", high_mm.to_string())]
+            }
+            (None, Verdict::Signed { level_mm, signature }) => {
+                [("level_mm", level_mm.to_string()), ("signature", signature.to_text())]
+            }
+            (None, _) => return Vec::new(),
+        };
+        let epoch = [
             ("reach", reading.reach.to_string()),
             ("epoch", reading.epoch.to_string()),
             ("time_ms", reading.time_ms.to_string()),
-            ("level_mm", level_mm.to_string()),
-            ("signature", signature.to_text()),
-        ]
+        ];
+        epoch.into_iter().chain(proof).collect()
     }
 }

@@ -1,8 +1,8 @@
 //! Ending the warnings that other relays have written of their own.
 //!
 //! No relay can derive those names. So in a flood each asks its peers which warning stands there, and
-//! names those in an all clear, in case the peer is gone by then. A peer is not trusted: all that its
-//! word can cause is one more all clear, after this relay has itself seen the flood end.
+//! names those once the river has fallen below a stage, in case the peer is gone by then. A peer is not trusted:
+//! all that its word can cause is that this relay repeats its own news of that fall.
 //!
 //! A relay that lacks an epoch repeats its warning, since a peer may have ended that in a lull. It need not
 //! while every peer says that the same warning stands there.
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::given::{ALERTS_KEPT, Given, Moment};
 use super::message::{Heading, Settings};
+use crate::course::height;
 
 /// A relay's standing warning, as it tells its peers.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -54,21 +55,31 @@ impl Given {
     }
 
     pub fn end_peers_warnings(&mut self, settings: &Settings, peers: &[Heard], at: Moment) {
-        let Some(all_clear) = self.alerts.back().filter(|it| !it.is_warning()) else { return };
+        let mut newest = self.alerts.iter().rev();
+        let (Some(fall), earlier) = (newest.next(), newest.next()) else { return };
+        let stages = [earlier.and_then(|it| it.stage.as_ref()), fall.stage.as_ref()];
+        let is_lower = height(stages[1]) < height(stages[0]) && fall.settings == settings.digest();
+        if fall.is_warning() && !is_lower {
+            return;
+        }
         let is_owed = |it: &&Standing| {
             it.settings == settings.digest()
                 && (&it.heading.sender, it.heading.status)
                     == (&settings.issuer.sender, settings.issuer.status)
-                && it.heading.epoch().is_some_and(|epoch| epoch < all_clear.reading.epoch)
+                && it.heading.epoch().is_some_and(|epoch| epoch < fall.reading.epoch)
                 && it.heading.expires_ms > Some(at.now_ms)
         };
         let theirs = peers.iter().flat_map(|it| &it.warnings);
         let mut owed = Vec::from_iter(theirs.filter(is_owed).map(|it| it.heading.clone()));
         // It names them all, since it may push the message that has ended another out of the feed.
         if owed.iter().any(|it| !self.alerts.iter().any(|by| by.references.contains(it))) {
+            if fall.is_warning() {
+                owed.extend(fall.references.iter().chain([fall.heading()]).cloned());
+            }
             owed.sort_by_cached_key(|it| (it.sent_ms, it.name.clone()));
             owed.dedup();
-            self.give(settings.write(at.now_ms, all_clear.reading, [None; 2], owed), at);
+            let stages = if fall.is_warning() { stages } else { [None; 2] };
+            self.give(settings.write(at.dates(), fall.reading, stages, owed), at);
         }
     }
 }

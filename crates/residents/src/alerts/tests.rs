@@ -1,5 +1,6 @@
 //! What a consumer of the feed is left with, whatever relays have lost or been set to.
 
+mod brackets;
 mod datum;
 mod random;
 mod served;
@@ -9,7 +10,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use basin_archive::Archive;
-use basin_reading::{Epoch, Outcome, ReachId, Schedule, Signature};
+use basin_reading::{Epoch, Member, NodeKey, Outcome, ReachId, Roster, Schedule, Signature};
 use tempfile::TempDir;
 
 use super::{Given, Settings, Watcher};
@@ -35,6 +36,25 @@ fn settings(config: &str) -> Settings {
 
 fn signed(level_mm: i32) -> Outcome {
     Outcome::Signed { level_mm, signature: Signature::from_bytes(&[7; 64]) }
+}
+
+fn charter() -> Roster {
+    let station = |seat: u8| {
+        let (name, peer, http) = (format!("r07-s{seat:02}"), String::new(), String::new());
+        Member { name, key: NodeKey([seat; 32]), peer, http }.into()
+    };
+    let authority = NodeKey([0; 32]);
+    Roster {
+        reach: ReachId(7),
+        schedule: SCHEDULE,
+        generation: 0,
+        previous: [0; 32],
+        from_epoch: 0,
+        settings: basin_reading::Settings { delta_ms: 100, tolerance_mm: None, authority },
+        stations: (1..=30).map(station).collect(),
+        witnesses: Vec::new(),
+        annex: Default::default(),
+    }
 }
 
 struct Relay {
@@ -135,6 +155,14 @@ impl Consumer {
         });
     }
 
+    /// The all clears too, unlike `standing`.
+    fn unended(&self, minute: u64) -> Vec<&str> {
+        let unexpired =
+            self.messages.values().filter(|it| time_of(it, "expires") > time_ms(minute));
+        let unended = unexpired.filter(|it| !self.ended_by.contains_key(&full_name(it)));
+        unended.map(|it| element(it, "headline")).collect()
+    }
+
     fn sent_minutes(&self) -> Vec<u64> {
         let minute = |it: &String| (time_of(it, "sent") - time_ms(0)) / 60_000;
         let mut minutes = Vec::from_iter(self.messages.values().map(minute));
@@ -151,7 +179,7 @@ fn alerts_of(levels_mm: &[i32]) -> Vec<String> {
         relay.run(minute);
     }
     let brief = |it: &super::message::Alert| {
-        let level_mm = crate::course::level_mm(it.reading).unwrap();
+        let level_mm = it.reading.high_mm().unwrap();
         it.document.title.replace("Mill Bridge", &level_mm.to_string())
     };
     relay.watcher.given.alerts.iter().map(brief).collect()
@@ -357,5 +385,59 @@ fn the_all_clear_ends_a_warning_whose_successor_has_left_the_feed() {
         }
         relay.learn(70..71, CALM_MM);
         assert_eq!(consumer.poll(&mut relay, 70), NONE);
+    }
+}
+
+#[test]
+fn no_all_clear_stands_beside_a_new_flood_and_a_new_relay_gives_the_same_messages() {
+    // A relay that lacks the first flood's start gives an all clear of its own.
+    for first in [0, 12] {
+        let (mut relay, mut consumer) = (Relay::new(), Consumer::default());
+        let level_mm =
+            |minute| if (10..20).contains(&minute) || minute >= 100 { MAJOR_MM } else { CALM_MM };
+        for minute in first..400 {
+            relay.learn(minute..minute + 1, level_mm(minute));
+            if !consumer.poll(&mut relay, minute).is_empty() {
+                assert_eq!(consumer.unended(minute), [MAJOR], "{first}, {minute}");
+            }
+        }
+        let mut new = Relay::new();
+        (0..400).for_each(|minute| new.learn(minute..minute + 1, level_mm(minute)));
+        new.run(399);
+        assert!(first > 0 || new.watcher.given.alerts.back() == relay.watcher.given.alerts.back());
+    }
+}
+
+#[test]
+fn a_consumer_that_misses_any_message_holds_only_the_newest() {
+    for missed in 0..4 {
+        let (mut relay, mut consumer) = (Relay::steady(10), Consumer::default());
+        for (at, level_mm) in (0..).zip([3300, MAJOR_MM, 4300, 3300, CALM_MM]) {
+            relay.learn(10 + at..11 + at, level_mm);
+            relay.run(10 + at);
+            let mut newest = Relay::new();
+            newest.watcher.given.alerts.extend(relay.watcher.given.alerts.back().cloned());
+            if at != missed {
+                consumer.read(&newest, 10 + at);
+                assert_eq!(consumer.unended(10 + at).len(), 1, "{missed}, {at}");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_unconfirmed_clock_dates_no_renewal_ahead_and_lets_no_warning_expire() {
+    for ahead in [60, 100_000] {
+        let (mut relay, mut consumer) = (Relay::steady(20), Consumer::default());
+        consumer.poll(&mut relay, 19);
+        for minute in 20..140 {
+            relay.watcher.counted_ms = Some(time_ms(minute));
+            // The clock may be right. The reach counts as silent after three periods.
+            let is_warned = Consumer::default().poll(&mut relay, minute + ahead) == [MAJOR];
+            consumer.read(&relay, minute);
+            assert!((is_warned || minute < 23) && consumer.standing.len() == 1, "{minute}");
+            assert!(consumer.sent_minutes().last() <= Some(&minute));
+        }
+        assert!(consumer.messages.len() <= 6);
     }
 }

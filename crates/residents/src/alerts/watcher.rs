@@ -1,28 +1,35 @@
 //! Takes one reach's alerts forward as its archive grows. The caller gives it the time.
 
-use basin_archive::Archive;
+use basin_archive::{Archive, RECENT_REPORT_EPOCHS};
 
 use super::common::Common;
 use super::given::{Given, Moment};
 use super::message::{EXPIRE_MS, Settings};
 use super::peers::Heard;
+use crate::evidence::Evidence;
 use crate::stale_after_ms;
 
 /// How long a reading waits for earlier epochs that the relay is still fetching.
 const PATIENCE_MS: u64 = 4000;
+/// So often it looks on the disk for a bracket that is newer than every reading.
+const LOOK_BACK_EVERY_MS: u64 = 60_000;
 
 pub struct Watcher {
     pub given: Given,
     /// Whether the alerts have taken account of any reading since the start.
     pub has_judged: bool,
     pub peers: Vec<Heard>,
+    /// The time that it has counted since the newest epoch, if nobody confirms a clock that is far ahead of that.
+    pub counted_ms: Option<u64>,
     settings: Settings,
     archive: Archive,
     common: Option<Common>,
-    // These three are by the uptime, which no step of the clock disturbs.
+    bracket: Option<Evidence>,
+    // These four are by the uptime, which no step of the clock disturbs.
     waiting_since_ms: Option<u64>,
     derived_ms: u64,
     news_ms: u64,
+    look_back_ms: u64,
 }
 
 impl Watcher {
@@ -39,19 +46,46 @@ impl Watcher {
             waiting_since_ms,
             derived_ms: 0,
             news_ms: 0,
+            look_back_ms: 0,
+            counted_ms: None,
+            bracket: None,
         }
+    }
+
+    /// An epoch's bracket waits for the deadline, since a signed level may still come, and more reports.
+    fn newest_evidence(&mut self, clock_ms: u64, uptime_ms: u64) -> Option<Evidence> {
+        let (archive, place, schedule) =
+            (&self.archive, &self.settings.place, self.archive.schedule());
+        let signed =
+            archive.latest_of_known_scale().and_then(|it| Evidence::of(it, archive, place));
+        let running = schedule.epoch_at(clock_ms);
+        let mut first = running.saturating_sub(RECENT_REPORT_EPOCHS);
+        let reads_the_disk = uptime_ms >= self.look_back_ms;
+        if reads_the_disk {
+            first = first.min(schedule.epoch_at(clock_ms.saturating_sub(EXPIRE_MS)));
+            self.look_back_ms = uptime_ms + LOOK_BACK_EVERY_MS;
+        }
+        let known = self.bracket.into_iter().chain(signed).max_by_key(|it| it.epoch);
+        let newer = (first.max(known.map_or(0, |it| it.epoch + 1))..running).rev();
+        let mut newer = newer.filter(|it| reads_the_disk || archive.has_reports_in_memory(*it));
+        let newest = newer.find(|it| archive.bracket(*it).is_some());
+        let newest = newest.and_then(|it| Evidence::at(it, archive, place));
+        self.bracket = newest.or(self.bracket);
+        newest.or(known)
     }
 
     /// Blocks while it reads the disk.
     pub fn step(&mut self, clock_ms: u64, uptime_ms: u64) {
+        let latest = self.newest_evidence(clock_ms, uptime_ms);
         let Self { given, settings, archive, .. } = self;
-        let (latest, stale_ms) = (archive.latest_of_known_scale(), stale_after_ms(archive));
+        let stale_ms = stale_after_ms(archive);
         // A reading proves that its time has come, whatever a slow clock says.
-        let now_ms = latest.map_or(0, |it| it.time_ms).max(clock_ms);
+        let now_ms = latest.map_or(0, |it| it.time_ms).max(self.counted_ms.unwrap_or(clock_ms));
         let epochs = settings.place.stage_epochs(archive);
-        let at = Moment {
+        let mut at = Moment {
             now_ms,
-            fresh_from_ms: now_ms.saturating_sub(stale_ms),
+            clock_ms,
+            fresh_from_ms: now_ms.max(clock_ms).saturating_sub(stale_ms),
             datum_from: epochs.start,
             is_upheld: given.is_upheld_by(&self.peers),
         };
@@ -95,6 +129,9 @@ impl Watcher {
         common.read_up_to(settings, archive, latest);
         // While readings come they date the renewals, so that the relays' clocks need not agree.
         let is_silent = uptime_ms > self.news_ms + stale_ms;
+        if !is_silent {
+            at.clock_ms = now_ms;
+        }
         let renewed_ms = warning.map_or(0, |it| it.heading().sent_ms).min(now_ms);
         common.renew_until(settings, if is_silent { now_ms } else { renewed_ms });
         given.update(settings, common, at);

@@ -57,6 +57,8 @@ fn span_named(id: &str) -> Result<&'static Span, Refusal> {
 struct History {
     span_ms: u64,
     to_epoch: Epoch,
+    /// Each point stands for so many epochs.
+    stretch_epochs: u64,
     readings: Vec<OutcomeJson>,
     /// Epochs that were missed.
     gaps: Vec<Epoch>,
@@ -83,14 +85,15 @@ pub fn version(archive: &Archive) -> (u64, Epoch) {
 
 fn history(archive: &Archive, span_ms: u64) -> History {
     let epochs = recent_epochs(archive, span_ms);
+    let stretch_epochs = epochs.clone().count().div_ceil(MAX_POINTS) as u64;
     let mut history = History {
+        stretch_epochs,
         span_ms,
         to_epoch: *epochs.end(),
         readings: vec![],
         gaps: vec![],
         unknown: vec![],
     };
-    let stretch_epochs = epochs.clone().count().div_ceil(MAX_POINTS) as u64;
     for stretch in chunks(epochs, stretch_epochs) {
         let outcomes: Vec<_> = stretch.clone().zip(archive.outcomes(stretch)).collect();
         let Thinned { highest, missed, unknown } = thin(&outcomes);

@@ -7,6 +7,8 @@ mod areas;
 pub mod assets;
 mod history;
 mod notice;
+mod reported;
+mod trend;
 
 use std::hash::Hash;
 use std::ops::Range;
@@ -28,16 +30,13 @@ use serde::Serialize;
 pub use self::areas::divide;
 use self::history::{SPANS, recent_epochs};
 use self::notice::Notice;
+use self::reported::Reports;
+use self::trend::Way;
 use crate::alerts::EXPIRE_MS;
-use crate::course::Course;
+use crate::course::{Course, height};
+use crate::evidence::{Evidence, NARROW_MM};
 use crate::{AlertStatus, Basin, Place, Reach, Stage, render, stale_after_ms, words};
 
-/// The trend is the change over this long, and a smaller change than this is none.
-const TREND_MS: u64 = 5 * 60_000;
-const STEADY_MM: u32 = 20;
-const STEADY_AFTER_MS: u64 = 4 * 60_000;
-/// If the river has turned within so long, the trend is the change over that.
-const TURN_MS: u64 = 60_000;
 const TABLE_ROWS: u64 = 12;
 
 pub fn routes(basin: Arc<Basin>) -> Router {
@@ -66,9 +65,7 @@ struct Settings<'a> {
     period_ms: u64,
     phase_ms: u64,
     stale_after_ms: u64,
-    trend_ms: u64,
-    steady_after_ms: u64,
-    steady_mm: u32,
+    narrow_mm: u32,
     stages: &'a [Stage],
     stage_epochs: Range<Epoch>,
     scale: Scale,
@@ -85,11 +82,22 @@ struct Readings {
     #[serde(with = "text")]
     reach: ReachId,
     latest: Option<OutcomeJson>,
+    /// The reading that the trend is measured from.
     earlier: Option<OutcomeJson>,
-    recent: Option<OutcomeJson>,
+    is_steady: bool,
     turns: Vec<OutcomeJson>,
+    bracketed: Option<Bracketed>,
+    reports: Option<Reports>,
     /// Tells an open page that its own are out of date.
     stage_epochs: Range<Epoch>,
+}
+
+/// What brackets add to the signed readings, up to this time. A browser cannot check it.
+#[derive(Serialize)]
+struct Bracketed {
+    time_ms: u64,
+    /// The stage, if a bracket has had a part in it.
+    stage_mm: Option<i32>,
 }
 
 /// A reach's line in the plain table.
@@ -100,8 +108,9 @@ struct Row<'a> {
     trend: &'static str,
     /// Of the latest reading, however old.
     stage: Option<&'a Stage>,
-    /// The latest reading is on a datum that has no stages.
+    /// The newest reading or report is on a datum that has no stages.
     cannot_warn: bool,
+    reports: Option<Reports>,
 }
 
 impl Row<'_> {
@@ -113,8 +122,12 @@ impl Row<'_> {
 impl Reach {
     /// Changes whenever its `readings` do.
     fn version(&self) -> impl Hash + use<> {
-        let mut turns = self.given.borrow().course.turns().map(|it| it.epoch);
-        (history::version(&self.archive), turns.next(), turns.next())
+        let (course, version) = (self.given.borrow().course, history::version(&self.archive));
+        let mut epochs = course.readings().map(|it| it.epoch);
+        // Nothing counts the reports as they arrive, and the page shows them only while no level is signed.
+        let signed = course.latest.and_then(Evidence::signed);
+        let second = signed.is_none_or(|it| it.epoch + 1 < version.1).then(this_second);
+        (version, [epochs.next(), epochs.next(), epochs.next()], second)
     }
 
     fn is_stale(&self, time_ms: u64) -> bool {
@@ -130,9 +143,7 @@ impl Reach {
             period_ms: schedule.period_ms,
             phase_ms: schedule.phase_ms,
             stale_after_ms: stale_after_ms(&self.archive),
-            trend_ms: TREND_MS,
-            steady_after_ms: STEADY_AFTER_MS,
-            steady_mm: STEADY_MM,
+            narrow_mm: NARROW_MM,
             stages: &self.place.stages,
             stage_epochs: self.place.stage_epochs(&self.archive),
             scale: roster.as_ref().map(|it| it.annex.scale).unwrap_or_default(),
@@ -145,18 +156,25 @@ impl Reach {
     }
 
     fn readings(&self) -> Readings {
-        let (latest, turns) = (self.archive.latest(), self.course().turns().collect());
-        let first = latest.map_or(0, |it| self.archive.first_on_the_datum_of(it.epoch));
-        let first_within = |span_ms| {
-            self.outcomes(span_ms).find(|it| first <= it.epoch && it.signed_reading().is_some())
-        };
-        let [earlier, recent] = [TREND_MS, TURN_MS].map(first_within);
+        let (latest, course) = (self.archive.latest(), self.course());
+        let (way, earlier) = latest.and_then(|it| trend::of(&self.archive, it)).unzip();
+        let has_bracket = course.readings().any(|it| it.bracket_mm.is_some());
+        let stage_mm = height(course.stage(&self.place)).filter(|_| has_bracket);
         let known = self.archive.latest_of_known_scale().map(|it| it.epoch);
         let mut stage_epochs = self.place.stage_epochs(&self.archive);
         if let Some(in_doubt) = latest.filter(|it| Some(it.epoch) > known) {
             stage_epochs.end = stage_epochs.end.min(in_doubt.epoch);
         }
-        Readings { reach: self.place.reach, latest, earlier, recent, turns, stage_epochs }
+        Readings {
+            reach: self.place.reach,
+            latest,
+            earlier,
+            is_steady: way == Some(Way::Steady),
+            turns: course.turns().filter_map(Evidence::signed).collect(),
+            bracketed: course.latest.map(|it| Bracketed { time_ms: it.time_ms, stage_mm }),
+            reports: Reports::of(&self.archive),
+            stage_epochs,
+        }
     }
 
     /// The feed may still be waiting for earlier epochs, but the page shows the latest at once.
@@ -164,6 +182,7 @@ impl Reach {
         let latest = self.archive.latest_of_known_scale();
         let epochs = self.place.stage_epochs(&self.archive);
         let latest = latest.filter(|it| epochs.contains(&it.epoch));
+        let latest = latest.and_then(|it| Evidence::of(it, &self.archive, &self.place));
         self.given.borrow().course.within(&epochs).with(&self.place, latest)
     }
 
@@ -174,33 +193,23 @@ impl Reach {
     }
 
     fn row(&self) -> Row<'_> {
-        let Readings { latest, earlier, recent, .. } = self.readings();
+        let (latest, reports) = (self.archive.latest(), Reports::of(&self.archive));
+        let trend = latest.and_then(|it| trend::of(&self.archive, it));
+        let (latest, running) =
+            (latest.and_then(|it| it.signed_reading()), self.archive.open_epoch());
+        let latest = latest.map(|it| it.reading);
+        let newest = reports.as_ref().map(|_| running).or(latest.map(|it| it.epoch));
         let stage_epochs = self.place.stage_epochs(&self.archive);
-        let [latest, earlier, recent] =
-            [latest, earlier, recent].map(|json| Some(json?.signed_reading()?.reading));
-        let mut trends = [recent, earlier].into_iter().filter_map(|it| Some(trend(it?, latest?)));
         Row {
             place: &self.place,
             latest,
             stale: latest.is_some_and(|latest| self.is_stale(latest.time_ms)),
-            trend: trends.find(|it| !it.is_empty()).unwrap_or(""),
+            trend: trend.map_or("", |(way, _)| way.word()),
             cannot_warn: !self.place.stages.is_empty()
-                && latest.is_some_and(|it| !stage_epochs.contains(&it.epoch)),
+                && newest.is_some_and(|it| stage_epochs.is_empty() || stage_epochs.end <= it),
+            reports,
             stage: self.course().stage(&self.place),
         }
-    }
-}
-
-fn trend(earlier: Reading, latest: Reading) -> &'static str {
-    if earlier.epoch >= latest.epoch {
-        ""
-    } else if earlier.level_mm.abs_diff(latest.level_mm) < STEADY_MM {
-        // Even a flood rises little in a few seconds.
-        if latest.time_ms - earlier.time_ms < STEADY_AFTER_MS { "" } else { "steady" }
-    } else if earlier.level_mm < latest.level_mm {
-        "rising"
-    } else {
-        "falling"
     }
 }
 
@@ -254,6 +263,13 @@ impl Basin {
     fn version_of(&self, area: usize) -> impl Hash + use<> {
         Vec::from_iter(self.reaches_of(area).map(Reach::version))
     }
+}
+
+pub async fn no_such_path(
+    State(basin): State<Arc<Basin>>,
+    request: HeaderMap,
+) -> Result<Response, Refusal> {
+    Notice::no_such_path(&basin.title).answer(&request)
 }
 
 async fn first_page(

@@ -23,6 +23,10 @@ impl<'a> Notice<'a> {
         Self { title, status: StatusCode::NOT_FOUND, heading, text }
     }
 
+    pub fn no_such_path(title: &'a str) -> Self {
+        Self { heading: "No such path", ..Self::no_such_reach(title) }
+    }
+
     pub fn not_started(title: &'a str) -> Self {
         let (heading, text) = ("The reach has not started yet", "This page keeps trying.");
         Self { title, status: StatusCode::SERVICE_UNAVAILABLE, heading, text }

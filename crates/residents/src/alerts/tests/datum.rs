@@ -1,27 +1,13 @@
 //! An order gives the reach a datum at minute 20, which raises its levels by 412 m.
 
-use basin_reading::{NodeKey, Roster};
+use basin_reading::Roster;
 
 use super::*;
 
 const ZERO_MM: i32 = 412_000;
 
 fn calibrate(relay: &Relay) -> Roster {
-    let mut roster = Roster {
-        reach: ReachId(7),
-        schedule: SCHEDULE,
-        generation: 0,
-        previous: [0; 32],
-        from_epoch: 0,
-        settings: basin_reading::Settings {
-            delta_ms: 100,
-            tolerance_mm: None,
-            authority: NodeKey([1; 32]),
-        },
-        stations: Vec::new(),
-        witnesses: Vec::new(),
-        annex: Default::default(),
-    };
+    let mut roster = charter();
     relay.archive.publish_roster(roster.clone().into(), None);
     (roster.generation, roster.from_epoch) = (1, FIRST + 20);
     roster.annex.datum = Some("NAVD88".to_owned().try_into().unwrap());

@@ -168,6 +168,51 @@ fn a_slow_clock_that_no_witness_corrects_dates_nothing_before_the_last_renewal()
     assert_eq!(now_ms, last.heading().sent_ms + 5000);
 }
 
+#[test]
+fn a_relay_counts_the_time_from_its_newest_epoch_while_nobody_confirms_its_clock() {
+    let (relay, mut count) = (Relay::steady(20), crate::alerts::Count::default());
+    assert_eq!(count.behind_the_clock(&relay.archive, None, 1000), Some(time_ms(19)));
+    assert_eq!(count.behind_the_clock(&relay.archive, None, 61_000), Some(time_ms(20)));
+    relay.archive.record(&[(relay.archive.open_epoch(), Outcome::Missed)]).unwrap();
+    assert_eq!(count.behind_the_clock(&relay.archive, None, 62_000), None);
+}
+
+#[tokio::test]
+async fn the_list_of_alerts_begins_with_the_warning_that_stands() {
+    let mut relay = Relay::steady(20);
+    relay.run(19);
+    saved::save(&relay.file(), &relay.watcher.given).unwrap();
+    relay.learn(20..21, CALM_MM);
+    relay.run(20);
+    saved::save(&relay.dir.path().join("alerts-r08.json"), &relay.watcher.given).unwrap();
+    let other = Archive::open(&relay.dir.path().join("r08"), ReachId(8), SCHEDULE).unwrap();
+    let (config, memory) = (Config::parse(EXAMPLE).unwrap(), AlertMemory::new(relay.dir.path()));
+    let residents = Residents::new(config, "a:1", &memory, vec![relay.archive.clone(), other]);
+    let page = get(&residents, "/alerts.html", 200).await;
+    let stands = page.split("<article").skip(1).map(|it| it.contains("This warning stands"));
+    assert_eq!(Vec::from_iter(stands), [true, false, false]);
+}
+
+#[tokio::test]
+async fn the_page_gives_a_bracket_and_calls_fewer_reports_unconfirmed() {
+    for (groups, says) in [
+        (&[(14, 7000), (1, 6000)][..], "15 reports put the river between 6.00 and 7.00"),
+        (&[(13, 7000), (1, 6000)], "UNCONFIRMED: only 14 of the gauges"),
+        (
+            &[(2, 7000), (1, 6000), (2, 5000)],
+            "5.00\u{a0}m, the median 6.00\u{a0}m and the highest 7.00",
+        ),
+    ] {
+        let relay = Relay::steady(10);
+        relay.archive.publish_roster(charter().into(), None);
+        relay.hear_reports(relay.archive.open_epoch() - FIRST, groups);
+        let residents = relay.open(EXAMPLE, "a:1").unwrap();
+        for path in ["/", "/reaches/r07/readings.json"] {
+            assert!(get(&residents, path, 200).await.contains(says), "{path}: {says}");
+        }
+    }
+}
+
 async fn until(mut holds: impl FnMut() -> bool) {
     let wait = async {
         while !holds() {
@@ -299,8 +344,7 @@ fn a_peers_own_warning_is_ended_though_the_peer_has_named_another_since() {
 }
 
 #[test]
-#[should_panic(expected = "it still stands")]
-fn known_issue_a_peers_own_warning_is_ended_at_a_lower_stage_too() {
+fn a_peers_own_warning_is_ended_at_a_lower_stage_too() {
     assert_that_a_peers_major_warning_ends_at(5000, &["Mill Bridge: down to Flood"]);
 }
 

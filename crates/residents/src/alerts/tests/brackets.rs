@@ -1,0 +1,96 @@
+//! A flood that leaves too few gauges to sign, and liars that move the signed level.
+
+use basin_reading::{NodeKey, SignedReport};
+
+use super::*;
+
+const WATCH: &str = "Mill Bridge: Flood watch";
+
+impl Relay {
+    fn with_stations() -> Self {
+        let relay = Self::steady(10);
+        relay.archive.publish_roster(charter().into(), None);
+        relay
+    }
+
+    /// Each group is a number of stations, and the level that they report.
+    pub fn hear_reports(&self, minute: u64, groups: &[(usize, i32)]) {
+        let levels = groups.iter().flat_map(|&(stations, level_mm)| vec![level_mm; stations]);
+        let signature = Signature::from_bytes(&[7; 64]);
+        let report =
+            |(level_mm, seat)| SignedReport { station: NodeKey([seat; 32]), level_mm, signature };
+        self.archive.publish_reports(FIRST + minute, &Vec::from_iter(levels.zip(1..).map(report)));
+    }
+
+    fn miss(&self, minute: u64, groups: &[(usize, i32)]) {
+        self.hear_reports(minute, groups);
+        self.archive.record(&[(FIRST + minute, Outcome::Missed)]).unwrap();
+    }
+}
+
+#[test]
+fn a_brackets_low_end_raises_a_warning_and_only_its_high_end_ends_one() {
+    let (mut relay, mut consumer) = (Relay::with_stations(), Consumer::default());
+    let epochs: [(&[_], &[_]); 7] = [
+        (&[(14, MAJOR_MM)], &NONE),
+        (&[(14, MAJOR_MM), (2, CALM_MM)], &NONE),
+        (&[(14, MAJOR_MM), (1, 3000)], &[WATCH]),
+        (&[(15, MAJOR_MM)], &[MAJOR]),
+        (&[(14, CALM_MM)], &[MAJOR]),
+        (&[(14, CALM_MM), (1, 5900)], &[MAJOR]),
+        (&[(14, CALM_MM), (1, 2899)], &NONE),
+    ];
+    for (minute, (groups, standing)) in (10..).zip(epochs) {
+        relay.miss(minute, groups);
+        assert_eq!(consumer.poll(&mut relay, minute + 1), standing, "{groups:?}");
+    }
+    let first = &relay.watcher.given.alerts[0].document.xml;
+    assert!(first.contains("between 3.00 and 6.50 m") && first.contains("basin:low_mm"), "{first}");
+    assert!(!first.contains("basin:signature") && consumer.messages.len() == 3);
+}
+
+#[test]
+fn a_signed_level_raises_and_ends_only_what_the_reports_prove() {
+    let (mut relay, mut consumer) = (Relay::with_stations(), Consumer::default());
+    let epochs: [(i32, &[_], &[_]); 6] = [
+        (3100, &[(14, 3100), (14, 2700)], &NONE),
+        (2950, &[(14, 2950), (16, 3000)], &[WATCH]),
+        (2700, &[(14, 2700), (14, 3100)], &[WATCH]),
+        (2700, &[(30, 2700)], &NONE),
+        (3400, &[(14, 3400), (14, 3000)], &[WATCH]),
+        (2400, &[(14, 2400), (14, 2800)], &NONE),
+    ];
+    for (minute, (level_mm, groups, standing)) in (10..).zip(epochs) {
+        relay.hear_reports(minute, groups);
+        relay.learn(minute..minute + 1, level_mm);
+        assert_eq!(consumer.poll(&mut relay, minute), standing, "{level_mm}, {groups:?}");
+    }
+    let is_signed = relay.watcher.given.alerts.iter().map(|it| it.reading.signed().is_some());
+    assert_eq!(Vec::from_iter(is_signed), [false, true, true, true]);
+}
+
+#[test]
+fn a_bracket_leaves_the_warning_to_a_level_that_is_signed_in_time() {
+    let (mut relay, mut consumer) = (Relay::with_stations(), Consumer::default());
+    relay.hear_reports(10, &[(30, MAJOR_MM)]);
+    assert_eq!(consumer.poll(&mut relay, 10), NONE);
+    relay.learn(10..11, MAJOR_MM);
+    assert_eq!(consumer.poll(&mut relay, 10), [MAJOR]);
+    assert_eq!(consumer.poll(&mut Relay::steady(11), 10), [MAJOR], "relays agree");
+}
+
+#[test]
+fn a_warning_by_brackets_is_only_renewed_though_no_epoch_closes_and_the_last_gauges_fail() {
+    let (mut relay, mut consumer) = (Relay::with_stations(), Consumer::default());
+    for minute in 10..200 {
+        if minute < 50 {
+            relay.hear_reports(minute, &[(15, MAJOR_MM + minute as i32)]);
+        }
+        assert_eq!(consumer.poll(&mut relay, minute + 1), [MAJOR], "{minute}");
+    }
+    assert_eq!(consumer.sent_minutes(), [10, 40, 70, 100, 130, 160, 190]);
+    // The last signed level is a calm one.
+    let saved = serde_json::to_string(&relay.watcher.given).unwrap();
+    relay.start_with(serde_json::from_str(&saved).unwrap(), EXAMPLE, 201);
+    assert_eq!(consumer.poll(&mut relay, 201), [MAJOR]);
+}
