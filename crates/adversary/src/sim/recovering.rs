@@ -34,7 +34,11 @@ impl World {
         evidence: &Evidence,
         lost: &[(NodeId, Option<NodeId>)],
     ) -> Result<SignedRecovery, String> {
-        let finding = evidence.weigh(&self.rosters.up_to(0)).map_err(|it| it.to_string())?;
+        // After a fork, the operator names the branch that the signer would suggest.
+        let known = self.rosters.up_to(0);
+        let finding = (evidence.weigh(&known))
+            .and_then(|it| evidence.weigh_named(&known, &[it.rosters.newest().scope]))
+            .map_err(|it| it.to_string())?;
         let member = |id: NodeId| self.node(id).member.clone();
         let successors =
             lost.iter().map(|(old, new)| (member(*old).key, new.map(member))).collect();
@@ -86,6 +90,10 @@ impl World {
             let has_resumed = orders.number >= number && orders.resumed_from <= world.epoch();
             has_resumed && world.level_mm(world.epoch()).is_some()
         });
+        if let Some(list) = draft.evictions(&self.authority).filter(|_| signs) {
+            self.last_list = list.statement.number;
+            self.hand_in(&Order::List(list));
+        }
         signs.then(|| self.now_ms() - began_ms).ok_or_else(|| "nothing is signed".into())
     }
 

@@ -235,10 +235,9 @@ fn known_issue_a_node_leaves_a_branch_that_parted_over_eight_rosters_before_the_
     assert!(leaves_a_branch_that_parted(9), "it stays on its branch");
 }
 
-/// The dead branch has vacated a stolen station's seat. The signer is shown that the recovery undoes it.
+/// The dead branch has vacated a stolen station's seat.
 #[test]
-#[should_panic(expected = "the thief is seated again")]
-fn known_issue_a_recovery_keeps_the_evictions_of_both_branches() {
+fn o12_a_recovery_keeps_the_evictions_of_both_branches() {
     let mut world = signing();
     let thief = world.node(LAST_STATION).member.key;
     fork(&mut world, LAST_STATION, |world| {

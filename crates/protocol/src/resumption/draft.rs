@@ -8,10 +8,10 @@ use super::countersigning::MAX_LEAD_EPOCHS;
 use super::{Evidence, Finding};
 use crate::identity::Identity;
 use crate::log::{Entry, State};
-use crate::orders::check_workable;
+use crate::orders::{List, Step, check_workable};
 use crate::roster::{Amendment, Approval, Approvals, BadRoster, Basis, Change, Recovery, Rosters};
 use crate::seats::keys_of;
-use crate::statement::{Statement, encode};
+use crate::statement::{Signed, Statement, encode};
 
 /// With the rest of the recovery, the branch must fit in the message of a caller that is no peer.
 const MAX_BRANCH_BYTES: usize = 16 * 1024;
@@ -31,6 +31,8 @@ pub enum BadDraft {
     Roster(#[from] BadRoster),
     #[error("it must be signed by the authority's key {0}")]
     Key(NodeKey),
+    #[error("the rosters have forked, and the operator must name the true branch")]
+    Rivals,
 }
 
 pub struct Draft {
@@ -45,6 +47,9 @@ pub struct Draft {
 
 impl Draft {
     pub fn new(evidence: &Evidence, finding: Finding, wishes: Wishes) -> Result<Self, BadDraft> {
+        if !finding.rivals.is_empty() {
+            return Err(BadDraft::Rivals);
+        }
         let (rosters, previous) = (&finding.rosters, finding.rosters.newest());
         let (witnesses, absent) = seat(previous, &wishes);
         let mut new = witnesses.iter().filter(|it| previous.witness_seat(&it.key).is_none());
@@ -88,6 +93,21 @@ impl Draft {
 
     pub fn approval(&self) -> Approval {
         self.recovery.approval(&self.roster)
+    }
+
+    /// The list that follows the recovery, and vacates again each seat that a dropped branch has vacated.
+    /// An eviction does not go stale, so only a later list ends this one before its adoption.
+    pub fn evictions(&self, authority: &Identity) -> Option<Signed<List>> {
+        let Finding { rosters, dropped, .. } = &self.finding;
+        let undone = dropped.iter().flat_map(|it| it.beyond(rosters)).flat_map(|it| &it.amendment);
+        let evicted = BTreeSet::from_iter(undone.filter_map(|it| match it.change {
+            Change::Vacate(key) => rosters.newest().station_seat(&key).map(|_| key),
+            _ => None,
+        }));
+        let steps = Vec::from_iter(evicted.into_iter().map(|it| Step::from(Change::Vacate(it))));
+        let (number, without) = (self.recovery.number + 1, BTreeSet::new());
+        let list = List { number, expires_ms: u64::MAX, steps, without };
+        (!list.steps.is_empty()).then(|| Signed::new(list, rosters.charter().scope, authority))
     }
 
     /// The recovery without its countersignatures. `keys` must have the authority of its own branch,

@@ -2,7 +2,7 @@
 //!
 //! All of it proves itself or is signed by a station, so the signer need not trust who collected it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use basin_reading::{Epoch, NodeKey, SignedPage};
 use serde::{Deserialize, Serialize};
@@ -11,7 +11,7 @@ use super::Refutation;
 use crate::consensus::Settled;
 use crate::log::{Entry, Erasure, Record, SharingRef, check_head};
 use crate::roster::{Amendment, EntryId, Keep, Recovery, Rosters};
-use crate::statement::{Signed, Statement};
+use crate::statement::{Digest, Signed, Statement};
 
 /// A station's word that it holds shares of these sharings. It is signed in the charter's scope.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +62,9 @@ pub struct Finding {
     pub rosters: Rosters,
     /// The other branches of that chain.
     pub dropped: Vec<Rosters>,
+    /// If several branches could be the true one, and the operator has named none: all of those. Whoever
+    /// has a quorum of witnesses' keys can forge a branch, and no rule tells which that is.
+    pub rivals: Vec<Rosters>,
     pub record: Record,
     /// The stations that hold shares of the best held of its sharings.
     pub holders: Vec<NodeKey>,
@@ -111,6 +114,11 @@ impl Evidence {
 
     /// `known` are the rosters that the signer has by itself.
     pub fn weigh(&self, known: &Rosters) -> Result<Finding, Lacking> {
+        self.weigh_named(known, &[])
+    }
+
+    /// `named` are the hashes of the newest rosters of branches, of any reach, that the operator knows to be true.
+    pub fn weigh_named(&self, known: &Rosters, named: &[Digest]) -> Result<Finding, Lacking> {
         let mut branches = self.branches(known);
         let is_proved = |it: &&Erasure| branches.iter().any(|chain| it.check(chain) == Ok(true));
         let mut records = Vec::new();
@@ -128,7 +136,13 @@ impl Evidence {
         let is_listed = |it: &&Erasure| listed().any(|sharing| sharing.keep() == it.keep());
         let erasure = latest_erasure(self.erasures.iter().filter(is_listed).filter(is_proved));
         let founded = records.iter().filter(|(it, _)| it.state.founding.is_some());
-        let best = founded.max_by_key(|(it, _)| rank(it, erasure));
+        let is_named = |at: usize| named.contains(&branches[at].newest().scope);
+        let has_named_one = (0..branches.len()).any(is_named);
+        let founded = Vec::from_iter(founded.filter(|(_, at)| !has_named_one || is_named(*at)));
+        let candidates = BTreeSet::from_iter(founded.iter().map(|(_, at)| *at));
+        let rivals = candidates.iter().filter(|_| candidates.len() > 1);
+        let rivals = rivals.map(|at| branches[*at].clone()).collect();
+        let best = founded.into_iter().max_by_key(|(it, _)| rank(it, erasure));
         let &(record, at) = best.ok_or(Lacking::Record)?;
         let numbers = records.iter().map(|(it, _)| it.state.orders.number);
         let last_number = numbers.chain(branches.iter().map(Rosters::last_list)).max().unwrap_or(0);
@@ -145,7 +159,16 @@ impl Evidence {
         let (holders, mut epochs): (Vec<_>, Vec<_>) = holders.into_iter().unzip();
         epochs.sort_unstable();
         let (epoch, record) = (epochs[epochs.len() / 2], record.clone());
-        Ok(Finding { rosters, dropped: branches, record, holders, epoch, last_number, seen })
+        Ok(Finding {
+            rosters,
+            dropped: branches,
+            rivals,
+            record,
+            holders,
+            epoch,
+            last_number,
+            seen,
+        })
     }
 
     /// The longest form of each branch of the rosters. So a recovery drops a roster only if the chain

@@ -4,8 +4,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use basin_protocol::log::Entry;
+use basin_protocol::orders::List;
 use basin_protocol::roster::{Amendment, Approval, Authorized, Recovery};
-use basin_protocol::statement::Digest;
+use basin_protocol::statement::{Digest, Signed};
 use basin_reading::Member;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,8 @@ pub struct RecoveryOrder {
     pub amendment: Amendment,
     /// The entries of the log that its state names.
     pub entries: Vec<Entry>,
+    /// The list that repeats the evictions of the branches that it drops.
+    pub evictions: Option<Signed<List>>,
 }
 
 /// An order that its reach's authority has signed.
@@ -29,6 +32,7 @@ pub struct Checked {
     pub recovery: Recovery,
     pub entries: Vec<Entry>,
     pub approval: Approval,
+    pub evictions: Option<Signed<List>>,
 }
 
 impl RecoveryOrder {
@@ -38,8 +42,8 @@ impl RecoveryOrder {
         let Authorized { before, approval, .. } =
             register.rosters().authorize(&amendment, 0).with_context(refused)?;
         let recovery = amendment.recovery().with_context(refused)?.0.clone();
-        let entries = self.entries.clone();
-        Ok(Checked { register: before.into(), amendment, recovery, entries, approval })
+        let (entries, evictions) = (self.entries.clone(), self.evictions.clone());
+        Ok(Checked { register: before.into(), amendment, recovery, entries, approval, evictions })
     }
 }
 
@@ -58,5 +62,5 @@ impl Checked {
 
 /// What each keeper enters. It covers all that the orders say, in every reach.
 pub fn hash(orders: &[Checked]) -> Digest {
-    Digest::of("recoveries", &Vec::from_iter(orders.iter().map(|it| it.approval)))
+    Digest::of("recoveries", &Vec::from_iter(orders.iter().map(|it| (it.approval, &it.evictions))))
 }

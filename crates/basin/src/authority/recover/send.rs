@@ -14,6 +14,8 @@ use futures_util::future::join_all;
 
 use super::order::Checked;
 use crate::authority::courier::{Courier, in_each};
+use crate::authority::delivery::Delivery;
+use crate::authority::erasure::conclude;
 use crate::authority::order::own_copy;
 use crate::authority::proofs::Proofs;
 use crate::authority::register::Register;
@@ -45,8 +47,17 @@ impl SendArgs {
     }
 }
 
-/// Returns once the reach has signed a reading under the recovery.
+/// Returns once the reach has signed a reading under the recovery, and has repeated the evictions that it undid.
 pub async fn send(courier: &mut Courier, order: &Checked) -> Result<()> {
+    resume(courier, order).await?;
+    let Some(list) = &order.evictions else { return Ok(()) };
+    let every_step = Vec::from_iter(0..list.statement.steps.len());
+    let delivery = Delivery::new(list, order.amendment.generation);
+    let generations = delivery.follow(courier, &every_step).await?;
+    conclude(courier, &generations, &list.statement.without).await
+}
+
+async fn resume(courier: &mut Courier, order: &Checked) -> Result<()> {
     let (reach, number) = (courier.reach, order.recovery.number);
     if courier.register.newest().recovery() < number {
         let (amendment, mut rosters) =

@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use basin_cluster::Address;
-use basin_protocol::resumption::{Draft, Evidence, Wishes};
+use basin_protocol::resumption::{Draft, Evidence, Finding, Wishes};
+use basin_protocol::statement::Digest;
 use basin_reading::Member;
 
 use super::order::{Checked, RecoveryOrder, hash};
@@ -30,6 +31,9 @@ pub struct Terms {
     /// A new delay bound
     #[arg(long)]
     pub delta_ms: Option<u64>,
+    /// After a fork of the rosters: the hash of the true branch, as the refusal shows it. One for each reach
+    #[arg(long, value_name = "HASHES", value_delimiter = ',')]
+    branch: Vec<String>,
     /// The key that a dropped branch of the rosters has made the authority, if one has
     #[arg(long, value_name = "FILE")]
     second_authority: Vec<PathBuf>,
@@ -115,23 +119,39 @@ impl Terms {
         let (mut orders, mut paragraphs) = (Vec::new(), Vec::new());
         for (known, evidence) in reaches {
             let refused = || format!("the recovery of {} is refused", known.reach());
-            let finding = evidence.weigh(known.rosters()).with_context(refused)?;
+            let finding = self.weigh(evidence, known).with_context(refused)?;
             let register = Register::from(finding.rosters.clone());
             let number = signer.next_number(&register, finding.last_number + 1);
             let wishes = self.wishes(&register, newcomers, number);
             let draft = Draft::new(evidence, finding, wishes).with_context(refused)?;
             check_addresses(Some(&register.newest()), &draft.roster)?;
+            let evictions = draft.evictions(&signer.authority);
             paragraphs.push(words::draft(&register, &draft));
+            paragraphs.extend(words::evictions(&register, evictions.as_ref()));
             let amendment = draft.sign(&keys).with_context(refused)?;
             let chain = Chain::of(&register)?;
-            orders.push(RecoveryOrder { chain, amendment, entries: draft.entries });
+            orders.push(RecoveryOrder { chain, amendment, entries: draft.entries, evictions });
         }
         let checked = orders.iter().map(RecoveryOrder::check).collect::<Result<Vec<_>>>()?;
         paragraphs.push(words::vouching(&checked));
         say(paragraphs.join("\n")).ok().context("it cannot be shown, so nothing is signed")?;
         ensure!(self.yes || is_confirmed()?, "nothing is signed");
-        checked.iter().for_each(|it| signer.note_number(&it.register, it.recovery.number));
+        for Checked { register, recovery, evictions, .. } in &checked {
+            let last = evictions.as_ref().map_or(recovery.number, |it| it.statement.number);
+            signer.note_number(register, last);
+        }
         Bundle::Recovery(orders).write(output).map(|()| checked)
+    }
+
+    fn weigh(&self, evidence: &Evidence, known: &Register) -> Result<Finding> {
+        let finding = evidence.weigh(known.rosters())?;
+        let tips = finding.dropped.iter().chain([&finding.rosters]).map(|it| it.newest().scope);
+        let is_named =
+            |tip: &Digest| self.branch.iter().any(|it| it.eq_ignore_ascii_case(&tip.to_string()));
+        let finding =
+            evidence.weigh_named(known.rosters(), &Vec::from_iter(tips.filter(is_named)))?;
+        ensure!(finding.rivals.is_empty(), words::rivals(&finding));
+        Ok(finding)
     }
 
     fn wishes(&self, register: &Register, newcomers: &[Member], number: u64) -> Wishes {

@@ -1,11 +1,13 @@
 //! A recovery in words: all that it orders, and what the operator vouches for by signing it.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use anyhow::Result;
 use basin_protocol::orders::List;
 use basin_protocol::resumption::{Draft, Finding};
-use basin_protocol::roster::Recovery;
+use basin_protocol::roster::{Amendment, KnownRoster, Recovery, Rosters};
+use basin_protocol::statement::Signed;
 use basin_reading::Member;
 
 use super::order::{Checked, RecoveryOrder};
@@ -17,7 +19,10 @@ use crate::system::say;
 /// It leaves out the hash, which a keeper must have from the authority and not from the file.
 pub fn show(orders: &[RecoveryOrder]) -> Result<()> {
     let orders = orders.iter().map(RecoveryOrder::check).collect::<Result<Vec<_>>>()?;
-    orders.iter().try_for_each(|it| say(lines(&it.register, &it.recovery).join("\n")))?;
+    for it in &orders {
+        let evictions = evictions(&it.register, it.evictions.as_ref());
+        say([lines(&it.register, &it.recovery), evictions].concat().join("\n"))?;
+    }
     say(vouching(&orders))
 }
 
@@ -36,15 +41,48 @@ pub fn draft(register: &Register, draft: &Draft) -> String {
             "  It takes back a page that is not signed, and that leaves a reading out.".into(),
         );
     }
-    let no_list = List { number: 0, expires_ms: 0, steps: Vec::new(), without: BTreeSet::new() };
     for branch in dropped {
-        let names = Register::from(branch.clone());
-        lines.extend(branch.beyond(rosters).iter().flat_map(|it| &it.amendment).map(|it| {
-            let what = change(&names, &no_list, &it.change);
-            format!("  It UNDOES roster {} of another branch, which was to {what}.", it.generation)
-        }));
+        let undone = steps(branch, branch.beyond(rosters));
+        lines.extend(undone.iter().map(|it| format!("  It UNDOES, of another branch, {it}.")));
     }
     lines.join("\n")
+}
+
+/// What each of these rosters of a branch was made for.
+fn steps(branch: &Rosters, rosters: &[Arc<KnownRoster>]) -> Vec<String> {
+    let no_list = List { number: 0, expires_ms: 0, steps: Vec::new(), without: BTreeSet::new() };
+    let (names, schedule) = (Register::from(branch.clone()), branch.schedule());
+    let step = |it: &Amendment| {
+        let date = show::time(schedule.tick_ms(it.from_epoch));
+        let what = change(&names, &no_list, &it.change);
+        format!("roster {} of {date}, which was to {what}", it.generation)
+    };
+    rosters.iter().flat_map(|it| &it.amendment).map(step).collect()
+}
+
+/// Why the signer refuses a fork, and what tells its branches apart.
+pub fn rivals(Finding { rivals, rosters, .. }: &Finding) -> String {
+    let mut lines = vec![
+        "its rosters have forked, and either branch could be forged with stolen keys of witnesses. \
+         Compare them with what `basin order send` has reported, and name the true one"
+            .to_owned(),
+    ];
+    for branch in rivals {
+        let tip = branch.newest().scope;
+        let remark = if tip == rosters.newest().scope { ", which has the best record" } else { "" };
+        lines.push(format!("--branch {tip}{remark}"));
+        let own = rivals.iter().map(|other| branch.beyond(other)).max_by_key(|it| it.len());
+        lines.extend(steps(branch, own.unwrap_or_default()).iter().map(|it| format!("  {it}")));
+    }
+    lines.join("\n")
+}
+
+pub fn evictions(register: &Register, list: Option<&Signed<List>>) -> Vec<String> {
+    let Some(Signed { statement: list, .. }) = list else { return Vec::new() };
+    let steps = list.steps.iter().map(|it| change(register, list, &it.change));
+    steps
+        .map(|it| format!("  Straight afterwards, list {} will again {it}.", list.number))
+        .collect()
 }
 
 fn lines(register: &Register, recovery: &Recovery) -> Vec<String> {

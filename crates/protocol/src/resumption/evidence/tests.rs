@@ -7,6 +7,7 @@ use crate::fixture::{
 };
 use crate::log::{Confirmation, Deed, Post};
 use crate::orders::Wiped;
+use crate::resumption::{BadDraft, Draft, Wishes};
 use crate::roster::{Approvals, Basis, Change};
 
 fn chain_of(rosters: &Rosters) -> Vec<Amendment> {
@@ -14,7 +15,8 @@ fn chain_of(rosters: &Rosters) -> Vec<Amendment> {
 }
 
 /// All stations have confirmed their sharing under the roster of this generation. The branches part at 1.
-fn picks_the_true_branch(confirmed_under: u64) -> bool {
+/// Returns whether the signer must be told the true branch, which it then picks in any case.
+fn must_be_told_the_true_branch(confirmed_under: u64) -> bool {
     let reach = Reach::founded(4);
     let [(true_chain, true_head), (forged_chain, forged_head)] = [1, 1000].map(|later| {
         let (mut rosters, mut record) =
@@ -41,18 +43,27 @@ fn picks_the_true_branch(confirmed_under: u64) -> bool {
         holdings: (0..5).map(holding).collect(),
         ..Evidence::default()
     };
-    evidence.weigh(&reach.known.rosters).unwrap().record == true_head.value
+    let draft = |named: &[Digest]| {
+        let finding = evidence.weigh_named(&reach.known.rosters, named).unwrap();
+        Draft::new(&evidence, finding, Wishes::default()).map(|it| it.finding.record)
+    };
+    assert_eq!(draft(&[true_chain.newest().scope]), Ok(true_head.value.clone()));
+    let unnamed = draft(&[]);
+    assert!(
+        [Ok(true_head.value), Err(BadDraft::Rivals)].contains(&unnamed),
+        "the forged branch is picked"
+    );
+    unnamed.is_err()
 }
 
 #[test]
 fn o12_a_forged_branch_is_not_picked_though_its_record_is_newer() {
-    assert!(picks_the_true_branch(1));
+    assert!(!must_be_told_the_true_branch(1));
 }
 
 #[test]
-#[should_panic(expected = "the forged branch is picked")]
-fn known_issue_a_forged_branch_that_parts_after_the_last_erasure_is_not_picked() {
-    assert!(picks_the_true_branch(0), "the forged branch is picked");
+fn o12_a_forged_branch_that_parts_after_the_last_erasure_is_not_picked() {
+    assert!(must_be_told_the_true_branch(0));
 }
 
 /// It follows the charter, and the charter's authority and these witnesses have signed it.
