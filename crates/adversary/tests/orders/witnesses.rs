@@ -265,8 +265,7 @@ fn o5_a_move_waits_for_a_working_quorum_whatever_else_waits() {
 }
 
 #[test]
-#[should_panic(expected = "the move is enacted")]
-fn known_issue_a_move_waits_for_right_clocks_beside_a_dead_witnesss_removal_too() {
+fn o5_a_move_waits_for_right_clocks_beside_a_dead_witnesss_removal_too() {
     let mut world = World::signing(Plan::of(5, 7));
     world.switch_off(C);
     slow_clock(&mut world);
@@ -278,4 +277,5 @@ fn known_issue_a_move_waits_for_right_clocks_beside_a_dead_witnesss_removal_too(
     world.run_epochs(12);
     let is_first = matches!(world.steps()[0], StepState::Enacted { generation: 1, .. });
     assert!(!is_first, "the move is enacted");
+    assert!(matches!(world.steps()[1], StepState::Enacted { generation: 1, .. }));
 }

@@ -54,6 +54,26 @@ impl Review<'_> {
         steps.filter(|(_, state)| is_in_turn(state)).map(|(it, _)| it.change.clone()).collect()
     }
 
+    /// The removal or move of a witness for which the words of this epoch speak. One word cannot speak for
+    /// several, since a reach that can spare a dead witness may need a living one. So they take turns,
+    /// in the list's order (O5).
+    pub fn change_to_spare_for(&self, epoch: Epoch) -> Option<Change> {
+        const EPOCHS_A_TURN: u64 = 3;
+        let mut changes = Review { ready: &[], ..*self }.changes_in_turn();
+        changes.retain(|change| match change {
+            Change::RemoveWitness(it) | Change::Readdress { member: it, .. } => {
+                self.rosters.newest().witness_seat(it).is_some()
+            }
+            _ => false,
+        });
+        let (roster, adoption) =
+            (self.rosters.newest(), self.log.entry(self.state.orders.list?.entry)?);
+        let first = roster.from_epoch.max(roster.schedule.epoch_at(adoption.time_ms));
+        let turn =
+            (epoch.saturating_sub(first) / EPOCHS_A_TURN).checked_rem(changes.len() as u64)?;
+        Some(changes.swap_remove(turn as usize))
+    }
+
     /// One for each step that is ready, in the list's order.
     pub(super) fn enactments(&self) -> impl Iterator<Item = Enactment> {
         let states = self.states();
@@ -179,15 +199,15 @@ impl Review<'_> {
             }
             Change::AddWitness(witness) => {
                 self.judge_newcomer(witness)?;
-                self.judge_quorum(next, None)?;
+                self.judge_quorum(step, next, None)?;
             }
             Change::RemoveWitness(leaver) => {
-                self.judge_quorum(next, None)?;
+                self.judge_quorum(step, next, None)?;
                 self.judge_history(step, next)?;
                 self.judge_parts(step, leaver)?;
             }
             Change::Readdress { member, .. } if roster.witness_seat(member).is_some() => {
-                self.judge_quorum(next, Some(*member))?;
+                self.judge_quorum(step, next, Some(*member))?;
             }
             Change::WireVersion(version) => self.judge_version(step, *version)?,
             _ => {}
@@ -215,10 +235,14 @@ impl Review<'_> {
     }
 
     /// A witness is out while it moves. One or two witnesses have none to spare, and move all the same.
-    fn judge_quorum(&self, next: &Roster, mover: Option<NodeKey>) -> Result<(), Wait> {
+    fn judge_quorum(&self, step: &Step, next: &Roster, mover: Option<NodeKey>) -> Result<(), Wait> {
         let others = next.witnesses.iter().filter(|it| Some(it.key) != mover);
         let adds_one = next.witnesses.len() > self.rosters.newest().witnesses.len();
-        let counts = |word: &Ready| adds_one || word.whole_before != Ready::SPARES_NOBODY;
+        let spares = |word: &Ready| {
+            word.whole_before != Ready::SPARES_NOBODY
+                && self.change_to_spare_for(word.epoch).as_ref() == Some(&step.change)
+        };
+        let counts = |word: &Ready| adds_one || spares(word);
         let (ready, silent): (Vec<_>, Vec<_>) =
             others.partition(|it| self.word_of(&it.key).is_some_and(counts));
         let is_a_quorum = ready.len() >= next.witness_quorum().settling();

@@ -56,10 +56,7 @@ impl Fitness {
 
     /// A living witness may move or leave only if this one and the others that it hears are a working
     /// quorum without it. A reach of one or two has none to spare anyway.
-    ///
-    /// One word serves all the `changes` that are in turn. So one that passes is enough: it may be the
-    /// very step that mends the quorum.
-    pub fn can_spare_any(&self, view: View, changes: &[Change]) -> bool {
+    pub fn can_spare_for(&self, view: View, change: &Change) -> bool {
         let roster = view.known.rosters.newest();
         let hears = |key: &NodeKey| view.known.clocks.hears(view.now, key);
         let can_do_without = |away: &NodeKey, seats: usize| {
@@ -68,14 +65,14 @@ impl Fitness {
             let needed = WitnessQuorum::of(seats).settling().min(others.count());
             !hears(away) || (heard >= needed && self.fault(view, roster).is_none())
         };
-        changes.iter().any(|change| match change {
+        match change {
             Change::RemoveWitness(it) => can_do_without(it, roster.witnesses.len() - 1),
             Change::Readdress { member, .. } => {
                 roster.witness_seat(member).is_some()
                     && can_do_without(member, roster.witnesses.len())
             }
             _ => false,
-        })
+        }
     }
 
     /// Links outlive a move, until any hiccup ends them. From the move's date a station dials only

@@ -64,11 +64,14 @@ impl Node {
         if !self.announcer.is_awaited(self.now_ms, rosters, log) || !self.is_ready(view) {
             return;
         }
+        let change = review(view).change_to_spare_for(view.epoch());
         let ready = Ready {
             author: *me,
             roster: rosters.newest().scope,
             epoch: view.epoch(),
-            whole_before: match self.health.fitness.can_spare_any(view, &changes_in_turn(view)) {
+            whole_before: match change
+                .is_some_and(|it| self.health.fitness.can_spare_for(view, &it))
+            {
                 true => self.observations.vouched_before,
                 false => Ready::SPARES_NOBODY,
             },
@@ -96,9 +99,13 @@ impl Node {
     }
 }
 
-pub(super) fn changes_in_turn(View { known, now, .. }: View) -> Vec<Change> {
+pub(super) fn changes_in_turn(view: View) -> Vec<Change> {
+    review(view).changes_in_turn()
+}
+
+fn review(View { known, now, .. }: View<'_>) -> Review<'_> {
     let Knowledge { rosters, log, .. } = known;
-    Review { rosters, log, state: log.state(), time_ms: now.unix_ms, ready: &[] }.changes_in_turn()
+    Review { rosters, log, state: log.state(), time_ms: now.unix_ms, ready: &[] }
 }
 
 /// A newcomer has no votes that it could have forgotten (C5). But it raises the quorum, so its clock
