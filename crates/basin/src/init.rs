@@ -7,6 +7,7 @@ use std::str::FromStr;
 
 use anyhow::Result;
 use basin_cluster::{Blueprint, Timing, Traces, read_hosts};
+use basin_node::measurement::parse_whole_mm;
 use basin_reading::Quorum;
 
 use crate::system::{note, now_ms, say};
@@ -71,7 +72,11 @@ impl FromStr for Tolerance {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         match text {
             "off" => Ok(Self(None)),
-            mm => mm.parse().map(|mm| Self(Some(mm))).or(Err("it takes millimetres, or \"off\"")),
+            mm => {
+                let whole = || parse_whole_mm(mm).ok()?.try_into().ok();
+                let mm = mm.parse().ok().or_else(whole);
+                mm.map(|mm| Self(Some(mm))).ok_or("it takes whole millimetres, or \"off\"")
+            }
         }
     }
 }
@@ -94,7 +99,8 @@ pub fn warn_of_weak_settings(period_ms: u64, stations: usize, timing: Timing) {
     if !stations.is_multiple_of(2) {
         note(format_args!(
             "warning: with an odd number of stations, one gauge that is over the tolerance from the \
-             rest stops a reach while {} others are out. One more station prevents that",
+             rest stops a reach while {} others are out, and the disk of one leaver can give the liars \
+             the key. One more station prevents both",
             stations / 2
         ));
     }

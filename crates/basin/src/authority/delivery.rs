@@ -55,6 +55,17 @@ impl Stage {
         }
     }
 
+    /// Whether it is about to make a roster, which would outdate all that could be said of old shares.
+    fn goes_on(&self) -> bool {
+        matches!(
+            self,
+            Self::Dated(_)
+                | Self::Listed(Some(
+                    StepState::Ready | StepState::Waiting(Wait::Date(_) | Wait::Sharing)
+                ))
+        )
+    }
+
     /// Whether the reach cannot end its wait by itself. A wait for old shares tells of them already.
     fn awaits_somebody(&self) -> bool {
         let Self::Listed(Some(StepState::Waiting(wait))) = self else { return false };
@@ -92,10 +103,11 @@ impl<'a> Delivery<'a> {
             );
             let stages = Vec::from_iter(wanted.iter().map(|it| self.stage(courier, &hearsay, *it)));
             let (mut made, mut waits, mut failures) = (Vec::new(), Vec::new(), Vec::new());
-            let mut awaits_somebody = false;
+            let (mut awaits_somebody, mut goes_on) = (false, false);
             for (&index, stage) in wanted.iter().zip(stages) {
                 let (line, lasted) = self.tell(courier, index, &stage)?;
                 awaits_somebody |= stage.awaits_somebody();
+                goes_on |= stage.goes_on();
                 match stage {
                     Stage::InForce(generation) => made.push(generation),
                     Stage::Listed(Some(StepState::Waiting(
@@ -116,7 +128,7 @@ impl<'a> Delivery<'a> {
             }
             // That wait may take days, and a stolen station's share cannot be left so long untold.
             let untold = untold(made, &told_of);
-            if awaits_somebody && !untold.is_empty() {
+            if awaits_somebody && !goes_on && !untold.is_empty() {
                 tell_of_old_shares(courier, &untold).await?;
                 told_of.extend(untold);
             }

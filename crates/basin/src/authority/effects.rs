@@ -1,14 +1,18 @@
 //! Waits until rosters that are in force have had their effect, and tells what is left to do.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use basin_protocol::orders::Step;
 use basin_protocol::report::RELEASE_MS;
 use basin_protocol::roster::Change;
 use basin_reading::Member;
+use futures_util::future::join_all;
 
 use super::courier::Courier;
 use super::patience::{ERASURE_PATIENCE, STRAGGLER_PATIENCE};
+use super::register::Register;
 use crate::system::note;
 
 /// A sharing that waits for stations that are away is made within so long.
@@ -67,7 +71,7 @@ async fn await_release(courier: &mut Courier, generation: u64, leaver: &str) -> 
         false => format!("{first} to {last}"),
     };
     if open.is_empty() {
-        note(format_args!("{reach}: {leaver} is no longer needed"));
+        note(format_args!("{reach}: {leaver} is no longer needed by this reach"));
     } else {
         note(format_args!(
             "warning: {reach}: {leaver} is still needed, for epochs {}. Keep it running, or \
@@ -77,6 +81,31 @@ async fn await_release(courier: &mut Courier, generation: u64, leaver: &str) -> 
         ));
     }
     Ok(())
+}
+
+/// The last step of a witness's removal destroys its identity, which its other reaches may still need.
+pub async fn warn_of_other_reaches(steps: impl Iterator<Item = &Step>, registers: &[Register]) {
+    let removed = BTreeSet::from_iter(steps.filter_map(|it| match it.change {
+        Change::RemoveWitness(key) => Some(key),
+        _ => None,
+    }));
+    let lists = |register: &Register, key| register.newest().witness_seat(key).is_some();
+    let concerned = registers.iter().filter(|it| removed.iter().any(|key| lists(it, key)));
+    let catch_up = async |known: &Register| {
+        let courier = Courier::new(known.clone(), &[], Duration::ZERO).await;
+        courier.map_or_else(|_| known.clone(), |it| it.register)
+    };
+    let registers = join_all(concerned.map(catch_up)).await;
+    for key in &removed {
+        let served = Vec::from_iter(registers.iter().filter(|it| lists(it, key)));
+        if let Some(first) = served.first() {
+            note(format_args!(
+                "warning: {} is still a witness of {}. Keep it running, and keep its identity",
+                first.name_of(key),
+                Vec::from_iter(served.iter().map(|it| it.reach().to_string())).join(", ")
+            ));
+        }
+    }
 }
 
 /// The stations that have not confirmed the newest sharing. `None` if that is older than this roster.
@@ -122,9 +151,15 @@ pub async fn tell_of_old_shares(courier: &mut Courier, generations: &[u64]) -> R
     };
     let Some((generation, _)) = courier.register.changes().find(of_stations) else { return Ok(()) };
     let (reach, began) = (courier.reach, Instant::now());
+    let (mut newest, mut made) = (None, began);
     while courier.proofs.sharings().first().is_none_or(|it| it.generation < generation) {
+        // Nobody has confirmed a sharing that has only just been made.
+        let last = courier.proofs.sharings().last().map(|it| it.id);
+        if last != newest {
+            (newest, made) = (last, Instant::now());
+        }
         let mut names = None;
-        if began.elapsed() > STRAGGLER_PATIENCE {
+        if made.elapsed() > STRAGGLER_PATIENCE {
             names = unconfirmed_since(courier, generation).await.filter(|it| !it.is_empty());
         }
         if names.is_some() || began.elapsed() > ERASURE_PATIENCE {
@@ -133,7 +168,8 @@ pub async fn tell_of_old_shares(courier: &mut Courier, generations: &[u64]) -> R
                 .unwrap_or_default();
             note(format_args!(
                 "warning: {reach}'s old shares are not erased yet{why}. A plan's row `retire` orders it, \
-                 as `basin retire` does in a basin that `basin init` made."
+                 as `basin retire` does in a basin that `basin init` made. Until then, keep each leaver \
+                 running or its disk locked away."
             ));
             return Ok(());
         }

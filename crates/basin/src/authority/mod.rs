@@ -42,6 +42,7 @@ mod routing;
 pub mod sheet;
 pub mod signer;
 mod single;
+pub mod stages;
 mod standing;
 mod succession;
 pub mod swap;

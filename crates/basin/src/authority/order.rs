@@ -14,6 +14,7 @@ use super::bundle::{Bundle, Chain};
 use super::checks::check;
 use super::courier::{Courier, in_turn};
 use super::delivery::Delivery;
+use super::effects::warn_of_other_reaches;
 use super::erasure::conclude;
 use super::register::Register;
 use super::signer::{Numbers, Signer};
@@ -196,6 +197,8 @@ impl SendArgs {
             conclude(&mut courier, &generations, &list.without).await
         })
         .await?;
+        let steps = orders.iter().flat_map(|(.., it)| &it.statement.steps);
+        warn_of_other_reaches(steps, kept.as_deref().unwrap_or_default()).await;
         note(format_args!(
             "All orders are carried out, after {:.1} s.",
             began.elapsed().as_secs_f32()

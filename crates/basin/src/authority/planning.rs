@@ -1,6 +1,6 @@
 //! `basin plan`: from a list of changes to a checked list of steps for each reach. It needs no secret.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -16,6 +16,7 @@ use super::register::Register;
 use super::request::Request;
 use super::routing::route;
 use super::sheet::{self, Identities};
+use super::stages::{Excused, Prospect};
 use super::standing::Standing;
 use super::{newcomers, succession, words};
 use crate::joining::missing::warn_of_missing_reaches;
@@ -34,6 +35,8 @@ pub struct Args {
     output: PathBuf,
     #[command(flatten)]
     validity: Validity,
+    #[command(flatten)]
+    excused: Excused,
     /// A relay or witness to ask for rosters, if the witnesses known here have all left
     #[arg(long, value_name = "URL")]
     server: Vec<String>,
@@ -57,6 +60,8 @@ impl Validity {
 
 /// Every reach that the operator's directory knows.
 pub struct Basin<'a> {
+    pub dir: &'a Path,
+    pub excused: &'a Excused,
     /// `None` where each site keeps its own secrets.
     pub layout: Option<&'a Layout>,
     pub registers: &'a [Register],
@@ -65,7 +70,7 @@ pub struct Basin<'a> {
 impl Basin<'_> {
     /// A checked draft for each courier's reach. Only then are the newcomers that have no identity
     /// provisioned and started. It also returns what must be done for those of other machines.
-    pub fn draft_all(
+    pub async fn draft_all(
         &self,
         couriers: &[Courier],
         standings: &[Standing],
@@ -84,8 +89,14 @@ impl Basin<'_> {
             check(&Vec::from_iter(lists), self.registers).map(|warnings| (drafts, warnings))
         };
         let mut packs = Vec::new();
+        in_each(couriers.iter().zip(draft_and_check(requests)?.0), async |(courier, draft)| {
+            match Prospect::of(courier.register.rosters(), &draft) {
+                Some(prospect) => prospect.check(self.dir, self.excused).await,
+                None => Ok(()),
+            }
+        })
+        .await?;
         if let Some(layout) = self.layout {
-            draft_and_check(requests)?;
             packs = newcomers::provide(layout, couriers, requests)?;
         }
         let (drafts, warnings) = draft_and_check(requests)?;
@@ -118,9 +129,14 @@ pub async fn run(args: Args) -> Result<()> {
     couriers.retain(|courier| requests.iter().any(|it| it.reach == Some(courier.reach)));
     let standings = in_each(&mut couriers, async |it| it.standing().await).await?;
 
-    let basin = Basin { layout: layout.as_ref(), registers: &registers };
+    let basin = Basin {
+        dir: &args.dir,
+        excused: &args.excused,
+        layout: layout.as_ref(),
+        registers: &registers,
+    };
     let (drafts, packs) =
-        basin.draft_all(&couriers, &standings, &mut requests, |_| args.validity.ms())?;
+        basin.draft_all(&couriers, &standings, &mut requests, |_| args.validity.ms()).await?;
     packs.iter().for_each(note);
     let (mut lists, mut paragraphs) = (Vec::new(), Vec::new());
     for ((Courier { reach, register, .. }, standing), draft) in

@@ -196,9 +196,13 @@ fn address(text: &str) -> Result<String> {
 
 fn setting(name: &str, value: &str) -> Result<Change> {
     let no_number = || format!("{name} is {value:?}, but must be a whole number");
+    // A spreadsheet may write 150 as 150.0.
+    let whole = || u64::try_from(parse_whole_mm(value).ok()?).ok();
     Ok(match keyword(name).as_str() {
-        "delta_ms" => Change::DeltaMs(value.parse().with_context(no_number)?),
-        "wire_version" => wire_version(value.parse().with_context(no_number)?)?,
+        "delta_ms" => Change::DeltaMs(whole().with_context(no_number)?),
+        "wire_version" => {
+            wire_version(whole().and_then(|it| it.try_into().ok()).with_context(no_number)?)?
+        }
         "tolerance_mm" => {
             let tolerance = value.to_lowercase().parse::<Tolerance>();
             Change::ToleranceMm(
@@ -232,7 +236,10 @@ pub fn wire_version(version: u32) -> Result<Change> {
 }
 
 fn position(text: &str) -> Result<Position> {
-    let angles = text.split([' ', ',', ';']).filter(|it| !it.is_empty());
+    // Without a decimal point, a comma between digits may be a decimal comma, as in `51,51 -0,12`.
+    let is_a_separator = |it| matches!(it, ' ' | ';') || (it == ',' && text.contains('.'));
+    let angles = text.split(is_a_separator).map(|it| it.trim_end_matches(',').replace(',', "."));
+    let angles = angles.filter(|it| !it.is_empty());
     let angles =
         Vec::from_iter(angles.map(|it| it.parse::<f64>().ok().filter(|it| it.is_finite())));
     let [Some(latitude), Some(longitude)] = angles[..] else {
@@ -262,6 +269,22 @@ pub fn read_calibration(path: &Path) -> Result<roster::Table> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_position_may_have_decimal_commas_and_one_such_number_is_no_position() {
+        let london = position("51.51 -0.12").unwrap();
+        for text in ["51.51,-0.12", "51.51, -0.12", "51,51 -0,12", "51,51; -0,12", "51,51, -0,12"] {
+            assert_eq!(position(text).unwrap(), london, "{text}");
+        }
+        assert!(position("51,51").is_err() && position("51, 51").is_ok());
+    }
+
+    #[test]
+    fn a_whole_number_may_have_empty_decimals_unless_they_could_be_thousands() {
+        assert_eq!(setting("tolerance_mm", "1500.0").unwrap(), Change::ToleranceMm(Some(1500)));
+        assert_eq!(setting("delta_ms", "150.0").unwrap(), Change::DeltaMs(150));
+        assert!(["1.500", "1500.5", "-1"].iter().all(|it| setting("tolerance_mm", it).is_err()));
+    }
 
     #[test]
     fn a_list_can_neither_go_back_to_a_wire_format_nor_skip_one() {

@@ -12,6 +12,7 @@ use super::register::Register;
 use super::request::{Action, Newcomer, Request};
 use super::retire::Absent;
 use super::sheet::{self, Identities};
+use super::stages::Excused;
 use crate::system::note;
 
 #[derive(clap::Args)]
@@ -33,6 +34,8 @@ pub struct Args {
     guarded: Guarded,
     #[command(flatten)]
     absent: Absent,
+    #[command(flatten)]
+    excused: Excused,
 }
 
 #[derive(clap::Args)]
@@ -62,8 +65,9 @@ impl NewTable {
     }
 }
 
-pub async fn run(args: Args) -> Result<()> {
-    let (began, office) = (Instant::now(), Office::open(&args.office)?);
+pub async fn run(mut args: Args) -> Result<()> {
+    let (began, mut office) = (Instant::now(), Office::open(&args.office)?);
+    office.excused = std::mem::take(&mut args.excused);
     let mut requests = match &args.list {
         Some(list) => sheet::read(list, Identities::Provisioned)?,
         None => Vec::new(),

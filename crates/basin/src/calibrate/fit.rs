@@ -5,13 +5,14 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use basin_protocol::roster::Table;
+use basin_protocol::roster::{Calibration, Table};
 use basin_reading::{Datum, Epoch};
 
 use super::curve::Fit;
 use super::records::{self, Records};
 use super::series::Series;
 use crate::authority::register::Register;
+use crate::authority::stages::Prospect;
 use crate::show;
 use crate::system::{note, say};
 
@@ -89,6 +90,15 @@ pub async fn run(args: Args) -> Result<()> {
     let tables = Vec::from_iter(fits.iter().filter_map(|(it, fit)| Some((*it, accepted(fit)?))));
     ensure!(!tables.is_empty(), "no station has a table that fits");
     args.write(&register, &tables)?;
+    let keyed = tables.iter().filter_map(|(station, fit)| {
+        Some((register.member(station)?.key, Some(fit.table.clone())))
+    });
+    let calibration = Calibration {
+        datum: args.datum.clone(),
+        tables: keyed.collect(),
+        ..Calibration::default()
+    };
+    Prospect { rosters: register.rosters(), calibration }.suggest(&args.reach.dir).await?;
     note(format_args!(
         "Wrote tables for {} of {} stations. Read residuals.csv, then give {} to `basin plan`.",
         tables.len(),

@@ -5,10 +5,12 @@ use basin_protocol::agreement::statistic::sound_levels;
 use basin_protocol::roster::Table;
 use basin_reading::{NodeKey, Page, Quorum};
 use basin_reputation::Logbook;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::rig::{Rig, eventually};
+use crate::rig::{Rig, eventually, signal};
 use crate::sloping_reach::{COMFORT, Flood, LLANO, ONION_CREEK, Section};
+use crate::swaps::told;
 
 const FIT: &str = "calibrate fit b --reach r01 --datum NAVD88 -o tables";
 
@@ -204,8 +206,11 @@ fn o11_a_reach_that_is_too_steep_to_sign_is_calibrated_and_then_gets_a_new_stati
         "new/swap.csv",
         "action,out,in,name,value\nswap,r01-s01,r01-s06\ncalibrate,,,r01-s06,table-r01-s06.csv\n",
     );
+    rig.refuses("swap b --out r01-s01 --in r01-s06", &["without a table", "--table"]);
     order(&rig, "new/swap.csv");
-    signs_the_reference(&roster(&rig, 3));
+    let served = roster(&rig, 2);
+    signs_the_reference(&served);
+    assert_eq!(outcome(&rig, served["from_epoch"].as_u64().unwrap())["status"], "signed");
     let shown = rig.ok("calibrate show b --reach r01");
     assert!(shown.contains("calibrate 5 stations, locate r01-s02"), "{shown}");
     assert!(shown.contains(": calibrate r01-s06"), "{shown}");
@@ -213,6 +218,48 @@ fn o11_a_reach_that_is_too_steep_to_sign_is_calibrated_and_then_gets_a_new_stati
     let none = String::from_iter((2..5).map(|it| format!("calibrate,r01-s0{it},none\n")));
     rig.write("none.csv", &format!("action,name,value\n{none}"));
     rig.refuses("plan b none.csv -o it.plan", &["will report nothing", "fewer than 3"]);
+}
+
+#[test]
+fn o11_a_datum_changes_only_once_every_relay_has_its_stages_or_is_excused() {
+    let rig = Rig::signing(
+        "--reaches 1 --stations 4 --witnesses 1 --relays 2 --period-ms 1000 --delta-ms 60",
+    );
+    let list = |stations: u8, zero_mm: i32| {
+        rig.write("t.csv", &format!("raw_mm,level_mm\n0,{zero_mm}\n1000,{}\n", zero_mm + 1000));
+        let rows =
+            String::from_iter((1..=stations).map(|it| format!("calibrate,r01-s0{it},t.csv\n")));
+        rig.write("list.csv", &format!("action,name,value\nset,datum,ODN\n{rows}"));
+    };
+    let stages = || rig.get_json("relay1", "/v1/reaches/r01/stages").unwrap()["datums"].take();
+    let first_mm = stages()[0]["stages"][0]["level_mm"].as_i64().unwrap();
+    let suggested = format!("datums.\"ODN\" = {{ stages_mm = [{}, ", first_mm + 100_000);
+    list(4, 100_000);
+    for command in ["plan b list.csv -o it.plan", "swap b --list list.csv"] {
+        rig.refuses(command, &["relay1 has no flood stages on ODN", "relay2 has no", &suggested]);
+    }
+    let fitted =
+        told(&rig, &format!("{FIT} --reference r01-s01 {}", write_logs(&rig, 4, glitching)));
+    assert!(fitted.contains("datums.\"NAVD88\" = { stages_mm = ["), "{fitted}");
+
+    let said = told(&rig, "plan b list.csv -o it.plan --without-relay relay1,relay2");
+    let line = said.lines().find(|it| it.contains(&suggested)).unwrap();
+    let stated = format!("reach = \"r01\"\n{line}");
+    rig.write(
+        "b/residents.toml",
+        &rig.read("b/residents.toml").replace("reach = \"r01\"", &stated),
+    );
+    signal(rig.pid("relay1"), Signal::HUP);
+    eventually("the new stages", || stages().get(1).map(drop));
+    rig.kill("relay2");
+    rig.refuses("swap b --list list.csv", &["relay2 does not show its flood stages"]);
+    assert_eq!(rig.rosters_made(), 0);
+    rig.ok("swap b --list list.csv --without-relay relay2");
+
+    // One refitted gauge moves no median, and is told of all the same.
+    list(1, 99_000);
+    let said = told(&rig, "plan b list.csv -o it.plan");
+    assert!(said.contains("It moves at 1 of 4 gauges, by -1000 to +0 mm"), "{said}");
 }
 
 #[test]

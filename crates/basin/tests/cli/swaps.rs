@@ -20,7 +20,7 @@ fn signing(options: &str) -> (Rig, Value) {
 }
 
 /// What a command that must succeed tells the operator.
-fn told(rig: &Rig, arguments: &str) -> String {
+pub fn told(rig: &Rig, arguments: &str) -> String {
     let output = rig.basin(arguments).output().unwrap();
     assert!(output.status.success(), "{output:?}");
     String::from_utf8(output.stderr).unwrap()
@@ -457,4 +457,23 @@ fn k6_a_leaver_whose_old_disk_is_put_back_erases_its_share_again() {
     let status = || rig.get("r01-s01", "/v1/reaches/r01/status");
     eventually("its start", || status().filter(|it| it.contains("has left")));
     assert_eq!(secrets(), "");
+}
+
+#[test]
+fn a_witness_that_leaves_one_reach_is_said_to_serve_the_other() {
+    let (rig, _) =
+        signing("--reaches 2 --stations 4 --witnesses 2 --relays 0 --period-ms 1000 --delta-ms 60");
+    eventually("a reading of r02", || rig.get_json("w1", "/v1/reaches/r02/latest"));
+    rig.write("list.csv", "action,reach,out\nremove-witness,r02,w1\n");
+    assert!(told(&rig, "swap b --list list.csv").contains("w1 is still a witness of r01. Keep it"));
+}
+
+#[test]
+fn o6_a_reach_of_odd_size_swaps_a_dead_station_only_on_the_operators_word() {
+    let (rig, _) =
+        signing("--reaches 1 --stations 5 --witnesses 1 --relays 0 --period-ms 1000 --delta-ms 60");
+    rig.kill("r01-s02");
+    let swap = "swap b --out r01-s02 --in r01-s06";
+    rig.refuses(swap, &["nothing is signed", "odd number of stations", "--despite-old-shares"]);
+    assert!(told(&rig, &format!("{swap} --despite-old-shares")).contains("old shares are erased"));
 }
