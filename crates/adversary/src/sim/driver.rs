@@ -253,6 +253,14 @@ impl World {
                 self.note_departure(id);
                 self.switch_off(id);
             }
+            Action::Reports(epoch, reports) if node.honest => {
+                // Only an epoch that has begun has a record, which the judge relies on.
+                if let Some(record) = self.history.epochs.get_mut(&epoch) {
+                    for report in reports {
+                        record.served_reports.entry(report.station).or_insert(report.level_mm);
+                    }
+                }
+            }
             Action::Reports(..) | Action::LateReports(_) => {}
             Action::Answered(_, answer) => node.answers.push(answer),
             Action::Ruling(ruling) => node.rulings.push(ruling),

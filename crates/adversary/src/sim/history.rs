@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use basin_protocol::log::Record;
-use basin_reading::{Epoch, GroupKey, Outcome, Page};
+use basin_reading::{Epoch, GroupKey, NodeKey, Outcome, Page};
 
 use super::judge::Lack;
 use super::{Breach, Loot, NodeId};
@@ -41,6 +41,8 @@ pub struct History {
 pub struct EpochRecord {
     /// What the honest gauges told their stations.
     pub samples: BTreeMap<NodeId, i32>,
+    /// The first report of each station that an honest node has served to relays and dams.
+    pub served_reports: BTreeMap<NodeKey, i32>,
     /// Every outcome that became durable anywhere, and so could be served.
     pub served: Vec<Served>,
     /// Levels for which the liars have seen enough shares to make a signature, and since when.

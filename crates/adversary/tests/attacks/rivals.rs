@@ -12,6 +12,7 @@ use basin_protocol::machine::Ledger;
 use basin_protocol::signing::Topic;
 use basin_protocol::statement::Signatures;
 use basin_protocol::wire::{Message, ToStation, ToWitness};
+use basin_reading::Reported;
 
 use crate::script::*;
 use crate::stage::*;
@@ -229,18 +230,20 @@ fn a6_a_level_that_is_not_sound_for_its_reports_gets_no_echo() {
     assert!(stage.told(|it| matches!(it, ToWitness::Echo(_)).then_some(())).is_empty());
 }
 
-/// A station cannot tell that reports were left out. It still bounds the level by the tolerance.
+/// A station cannot tell that reports were left out. It still bounds the level by the tolerance, and the
+/// reports that the liars can show a dam prove nothing better.
 #[test]
-#[should_panic(expected = "outside the honest range")]
-fn known_issue_three_lying_witnesses_that_leave_reports_out_move_no_reading() {
+fn three_lying_witnesses_that_leave_reports_out_move_no_gate() {
     let mut stage = Stage::new(far_flung(), 3);
-    for (lie_mm, fault) in
-        [(3040 + 501, "past the tolerance"), (3040 + 500, "outside the honest range")]
-    {
+    for (lie_mm, is_signed) in [(3040 + 501, false), (3040 + 500, true)] {
         stage.next_epoch();
         let (_, mut reports) = stage.grounds(SIDES[0], HIGH_MM);
         (0..3).for_each(|liar| reports[liar] = stage.world.forge_report(liar, stage.epoch, lie_mm));
-        assert!(!stage.gets_a_share(&HONEST, (lie_mm, reports)), "{fault}");
+        let levels = reports.iter().map(|(seat, it)| (*seat, it.level_mm));
+        let bracket = Reported::of(levels, stage.world.roster().quorum(), 0).unwrap().bracket();
+        let (bracket, last_mm) = (bracket.unwrap(), 3040);
+        assert!(bracket.bound_mm(lie_mm) >= 500 && bracket.nearest_mm(last_mm) == last_mm);
+        assert_eq!(stage.gets_a_share(&HONEST, (lie_mm, reports)), is_signed);
     }
 }
 

@@ -15,7 +15,7 @@ use basin_protocol::statement::{Signatures, Signed, Statement};
 use basin_protocol::time::Vouched;
 use basin_protocol::verdict::Verdict;
 use basin_protocol::wire::{Message, ToWitness};
-use basin_reading::{Epoch, Quorum};
+use basin_reading::{Bracket, Epoch, Quorum, Reported};
 
 const STILL: River = River { noise_mm: 0, ..River::CALM };
 const LIE_MM: i32 = STILL.base_mm + 400;
@@ -130,30 +130,33 @@ impl Siege {
         }
     }
 
-    /// Whether honest stations sign this level, on the liars' votes, their lies and the pair's reports.
-    fn signs(&mut self, lie_mm: i32) -> bool {
+    /// The bracket of the liars' lies and the pair's reports, if honest stations sign this level on those.
+    fn signs(&mut self, lie_mm: i32) -> Option<Bracket> {
         let Self { world, epoch, lying_witnesses, pair, .. } = self;
         let level_mm = |id| if pair.contains(&id) { STILL.base_mm } else { lie_mm };
         let reports =
             (0..pair.end).map(|id| world.forge_report(id, *epoch, level_mm(id))).collect();
+        let levels = (0..pair.end).map(|id| (id, level_mm(id)));
+        let bracket = Reported::of(levels, world.roster().quorum(), 0).and_then(Reported::bracket);
         let permit = world.forge_permit((lying_witnesses, 0), (*epoch, lie_mm), reports);
         let asked = Vec::from_iter(self.honest.clone().map(|id| (id, &permit)));
-        !world.levels_given_a_share(lying_witnesses[0], &asked).is_empty()
+        let is_signed = !world.levels_given_a_share(lying_witnesses[0], &asked).is_empty();
+        is_signed.then(|| bracket.expect("what is signed has a bracket"))
     }
 }
 
 /// A station cannot tell that reports were left out (docs/guarantees.md#what-was-given-up).
 #[test]
-#[should_panic(expected = "outside the honest range")]
-fn known_issue_three_lying_witnesses_move_no_reading() {
+fn three_lying_witnesses_move_no_gate() {
     let signed = [(2, 400), (1, 400), (1, 501)].map(|(up, by_mm)| {
         let mut siege = Siege::of((30, 0, up));
         siege.tell_the_time(siege.honest.clone());
         siege.run_to(2);
         siege.signs(STILL.base_mm + by_mm)
     });
-    assert_eq!([signed[0], signed[2]], [false; 2]);
-    assert!(!signed[1], "outside the honest range");
+    assert_eq!([signed[0], signed[2]], [None; 2]);
+    let shown = signed[1].map(|it| (it.bound_mm(LIE_MM), it.nearest_mm(STILL.base_mm)));
+    assert_eq!(shown, Some((400, STILL.base_mm)));
 }
 
 #[test]
