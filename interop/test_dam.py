@@ -17,9 +17,10 @@ import time
 import pytest
 from basincheck.rig import sandbox
 
-from support.dam import CONFLICT, GOOD, MISSED, NO_READING, Dam, run_dam
+from support.dam import BRACKETED, CONFLICT, GOOD, MISSED, NO_READING, Dam, run_dam
 from support.source import KEY_PEM, PERIOD_MS, ScriptedSource, epoch_now, reading
 from support.system import BASIN, ROOT, free_port, lack, program, running, wait_for, wait_for_port
+from support.witnesses import reports
 
 
 @pytest.fixture
@@ -66,9 +67,10 @@ def test_a_reading_that_its_source_gets_after_saying_unknown_is_taken(source, da
     for epoch in range(first, first + 5):
         time.sleep(max(0, epoch * PERIOD_MS / 1000 - time.time()))
         unknown = {"reach": "r01", "epoch": epoch + ahead, "time_ms": (epoch + ahead) * PERIOD_MS}
-        source.send(unknown | {"status": "unknown"})
+        source.send(*reports(epoch, 6500), unknown | {"status": "unknown"})
         source.latest = reading(epoch, 6500)
-    assert dam.block().level_mm == 6500
+    # The reports alone would give the level too, but not this quality.
+    dam.wait_until(quality=GOOD, level_mm=6500, epoch=epoch)
 
 
 def test_nothing_but_a_newer_signed_reading_changes_the_registers(source, dam):
@@ -81,7 +83,6 @@ def test_nothing_but_a_newer_signed_reading_changes_the_registers(source, dam):
         {"reach": "r01", "epoch": epoch, "time_ms": epoch * PERIOD_MS, "status": "missed"},
         reading(epoch + 1, 3412) | {"level_mm": 9000},
     )
-    # A first reading without reports waits for the witnesses to confirm its datum.
     block = dam.wait_until(forgeries=1, quality=GOOD)
     assert (block.epoch, block.level_mm, block.skipped_epochs) == (epoch, 3412, 0)
     assert (block.alarm, block.skipped_epochs) == (0, 0)
@@ -330,7 +331,42 @@ class Mosquitto:
 
 def message_of(sent: dict) -> dict:
     """All that may be said of a reading. It is as true in an hour as now."""
-    return {"reading": sent, "good_until_ms": sent["time_ms"] + 2 * PERIOD_MS, "alarm": False}
+    until = {"good_until_ms": sent["time_ms"] + 2 * PERIOD_MS}
+    ends = {"low_mm": sent["level_mm"], "high_mm": sent["level_mm"], "reports": 3}
+    bracket = {"epoch": sent["epoch"], "time_ms": sent["time_ms"]} | until | ends
+    rest = {"alarm": False, "bound_mm": 0, "bracketed": None, "rise_mm_per_hour": None}
+    return {"reading": sent, "bracket": bracket} | until | rest
+
+
+def test_mqtt_keeps_a_bracketed_level_apart_from_the_signed_one(tmp_path, source):
+    broker = Mosquitto(tmp_path)
+    dam = run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address], broker.dam_config)
+    with broker.up(), dam as dam:
+        wait_for("the dam online", broker.online)
+        sent = reading(epoch_now(), 1000)
+        source.send(sent, *reports(sent["epoch"] + 1, 7000))
+        dam.wait_until(quality=BRACKETED, level_mm=7000)
+        assert dam.bracket() == (7000, 7000)
+        told = broker.wait_for_a_message_with("bracketed")
+    assert (told["reading"], told["good_until_ms"]) == (sent, sent["time_ms"] + 2 * PERIOD_MS)
+    assert told["bracketed"]["level_mm"] == told["bracket"]["low_mm"] == 7000
+    assert told["bracketed"]["good_until_ms"] == sent["time_ms"] + 3 * PERIOD_MS
+
+
+def test_a_dam_is_unhealthy_while_its_broker_is_dead(tmp_path, source):
+    broker, http = Mosquitto(tmp_path), f"127.0.0.1:{free_port()}"
+
+    def health() -> str:
+        source.send(reading(epoch_now(), 1000))
+        curl = [program("curl"), "-s", f"{http}/healthz", f"{http}/metrics"]
+        return subprocess.run(curl, capture_output=True, text=True).stdout
+
+    lost = re.compile(r'"no connection to the MQTT broker".*^basin_dam_mqtt_up 0', re.S | re.M)
+    with run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address], broker.dam_config, http):
+        wait_for("the complaint", lambda: lost.search(health()))
+        with broker.up():
+            wait_for("a healthy dam", lambda: '"ok"' in health())
+        wait_for("the complaint again", lambda: lost.search(health()))
 
 
 def test_mqtt_tells_of_a_reading_a_conflict_and_the_dams_death(tmp_path, source):

@@ -143,6 +143,7 @@ tests:
       - { series: 'basin_dam_quality{job="basin-dam",instance="d",reach="r01"}', values: "1x7 2x2" }
       - { series: 'basin_dam_sources{job="basin-dam",instance="d",reach="r01"}', values: "2x9" }
       - { series: 'basin_dam_sources_up{job="basin-dam",instance="d",reach="r01"}', values: "1x9" }
+      - { series: 'basin_dam_mqtt_up{job="basin-dam",instance="d"}', values: "1x7 0x2" }
       - { series: 'up{job="basin-dam",instance="d"}', values: "1x10 0x2" }
     alert_rule_test:
       - eval_time: 6m
@@ -156,6 +157,11 @@ tests:
         exp_alerts:
           - exp_labels: { job: basin-dam, instance: d, reach: r01, severity: page }
             exp_annotations: { summary: "d has no good level of r01: its quality is 2." }
+      - eval_time: 9m
+        alertname: BasinDamBrokerDown
+        exp_alerts:
+          - exp_labels: { job: basin-dam, instance: d, severity: page }
+            exp_annotations: { summary: "The dam d has no connection to its MQTT broker." }
       - eval_time: 12m
         alertname: BasinDamDown
         exp_alerts:

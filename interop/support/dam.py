@@ -12,7 +12,8 @@ from typing import NamedTuple
 
 from .system import BASIN, free_port, program, running, wait_for, wait_for_port
 
-NO_READING, GOOD, MISSED, CONFLICT, TIME_UNVERIFIED, OTHER_DATUM = range(6)
+NO_READING, GOOD, MISSED, CONFLICT, TIME_UNVERIFIED, OTHER_DATUM, BRACKETED = range(7)
+NO_LEVEL = -(2**31)
 
 
 class Block(NamedTuple):
@@ -48,6 +49,11 @@ class Dam:
         words = [int(word, 16) for word in self.poll("-t", "3:hex", "-r", "0", "-c", "14")]
         return Block(*struct.unpack(">HHiIQHHHH", struct.pack(">14H", *words)))
 
+    def bracket(self) -> tuple[int, int]:
+        """Its low end and its high end."""
+        low_mm, high_mm = self.poll("-t", "3:int", "-B", "-r", "32768", "-c", "2")
+        return int(low_mm), int(high_mm)
+
     def wait_until(self, **wanted: int) -> Block:
         def probe():
             block = self.block()
@@ -63,6 +69,7 @@ def run_dam(
     period_ms: int | None,
     sources: list[str],
     more_config: str = "",
+    http: str | None = None,
     **options,
 ) -> Iterator[Dam]:
     directory.mkdir(exist_ok=True)
@@ -71,6 +78,7 @@ def run_dam(
     (directory / "dam.toml").write_text(f"""
         evidence_dir = "evidence"
         modbus = "127.0.0.1:{port}"
+        {f'http = "{http}"' if http else ""}
         [[reaches]]
         reach = "r01"
         key_file = "r01.pem"

@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import json
+import re
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -11,7 +12,7 @@ from basincheck.reading import SIGNED, Outcome
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
-from .witnesses import Witness, voucher
+from .witnesses import Witness, reports, voucher
 
 PERIOD_MS = 2000
 WITNESSES = [Witness() for _ in range(4)]
@@ -30,7 +31,10 @@ def reading(epoch: int, level_mm: int) -> dict:
 
 
 class ScriptedSource(ThreadingHTTPServer):
-    """Streams all that it was ever given to whoever connects, and then whatever is added."""
+    """Streams all that it was ever given to whoever connects, and then whatever is added.
+
+    Each reading follows the reports that bear it out.
+    """
 
     def __init__(self, witnesses: list[Witness] = WITNESSES, generation: int = 0):
         super().__init__(("127.0.0.1", 0), _Stream)
@@ -81,6 +85,8 @@ class _Stream(BaseHTTPRequestHandler):
                 self.write(outcome)
             while not self.server.closing.wait(0.01):
                 for outcome in self.server.outcomes[sent:]:
+                    if outcome.get("status") == SIGNED:
+                        self.write_reports(outcome["epoch"], outcome["level_mm"])
                     self.write(outcome)
                     sent += 1
 
@@ -90,8 +96,14 @@ class _Stream(BaseHTTPRequestHandler):
             self.end_headers()
             self.wfile.write(json.dumps(body).encode())
 
-    def write(self, outcome: dict) -> None:
-        self.wfile.write(f"data: {json.dumps(outcome)}\n\n".encode())
+    def write_reports(self, epoch: int, level_mm: int) -> None:
+        scale = re.search(r"^scale (\d+)", self.server.voucher.get("roster_text", ""), re.MULTILINE)
+        for report in reports(epoch, level_mm, int(scale[1]) if scale else 0):
+            self.write(report)
+
+    def write(self, event: dict) -> None:
+        kind = "event: report\n" if "station" in event else ""
+        self.wfile.write(f"{kind}data: {json.dumps(event)}\n\n".encode())
 
     def log_message(self, *_):
         pass

@@ -1,4 +1,4 @@
-"""Scripted witnesses, who sign a dam's nonce, and the voucher that names them."""
+"""Scripted witnesses, who sign a dam's nonce, scripted stations, and the voucher that names them."""
 
 import base64
 import hashlib
@@ -8,6 +8,8 @@ from dataclasses import dataclass, field
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 Json = dict[str, object]
+CHARTER = "0" * 64
+STATIONS = {f"s{number}": Ed25519PrivateKey.generate() for number in range(1, 4)}
 
 
 def sign(secret: Ed25519PrivateKey, lines: list[str]) -> str:
@@ -35,6 +37,13 @@ class Witness:
         return present | {"witness": self.key, "path": [], "signature": sign(self.secret, text)}
 
 
+def reports(epoch: int, level_mm: int, scale: int = 0) -> list[Json]:
+    """Every station's report of this level, as a stream carries them."""
+    said: Json = {"epoch": epoch, "level_mm": level_mm, **({"scale": scale} if scale else {})}
+    text = ["basin report v1", f"charter {CHARTER}", *lines_of(said)]
+    return [said | {"station": name, "signature": sign(it, text)} for name, it in STATIONS.items()]
+
+
 def voucher(
     group_key: Ed25519PrivateKey,
     period_ms: int,
@@ -44,12 +53,14 @@ def voucher(
 ) -> Json:
     fields: Json = {"reach": "r01", "generation": generation, "from_epoch": generation}
     roster = hashlib.sha256(roster_text.encode()).hexdigest()
-    fields |= {"period_ms": period_ms, "phase_ms": 0, "charter": "0" * 64, "roster": roster}
+    fields |= {"period_ms": period_ms, "phase_ms": 0, "charter": CHARTER, "roster": roster}
     keys = {f"w{number}": witness.key for number, witness in enumerate(witnesses, 1)}
-    members = [f"witness {name} {key}" for name, key in keys.items()]
+    stations = {name: it.public_key().public_bytes_raw().hex() for name, it in STATIONS.items()}
+    members = [f"station {name} {key}" for name, key in stations.items()]
+    members += [f"witness {name} {key}" for name, key in keys.items()]
     return fields | {
         **({"roster_text": roster_text} if roster_text else {}),
-        "stations": [],
+        "stations": [{"name": name, "key": key} for name, key in stations.items()],
         "witnesses": [{"name": name, "key": key} for name, key in keys.items()],
         "signature": sign(group_key, ["basin voucher v1", *lines_of(fields), *members]),
     }

@@ -10,6 +10,11 @@ use basin_reading::{Datum, GroupKey, ReachId};
 use basin_relay::client::is_server;
 use serde::Deserialize;
 
+use crate::registers::MAX_REACHES;
+
+/// Sound gauges may differ by this much.
+pub const DEFAULT_MAX_BOUND_MM: u32 = 100;
+
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
@@ -43,6 +48,8 @@ pub struct Reach {
     pub period_ms: Option<u64>,
     /// What the controller's set points are measured from. Without it, the first datum that the dam has seen.
     pub datum: Option<Datum>,
+    /// A signed level is good only if the reports prove it to be this near the honest range.
+    pub max_bound_mm: Option<u32>,
     /// Relays or stations, as `host:port` or an `https://` URL. None is trusted.
     pub sources: Vec<String>,
 }
@@ -76,6 +83,7 @@ impl Config {
     fn parse(text: &str) -> Result<Self> {
         let config: Self = toml::from_str(text)?;
         ensure!(!config.reaches.is_empty(), "`reaches` is empty");
+        ensure!(config.reaches.len() <= MAX_REACHES, "a dam has room for {MAX_REACHES} `reaches`");
         let mut seen = BTreeSet::new();
         for entry in &config.reaches {
             ensure!(seen.insert(entry.reach), "{} is listed twice", entry.reach);
@@ -144,6 +152,7 @@ mod tests {
         for (good, wrong, clue) in [
             ("modbus =", "modbuss =", "unknown field `modbuss`"),
             ("period_ms = 5000", "period_ms = 0", "`period_ms` must be"),
+            ("max_bound_mm = 100", "max_bound_mm = -1", "max_bound_mm"),
             ("\"relay1", "\"ftp://relay1", "the source \"ftp://relay1"),
             ("org:7000", "org:70000", "the source \"relay1.example.org:70000"),
             ("\", \"relay2", ", relay2", "must be like"),

@@ -9,7 +9,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::clock::Clocks;
-use crate::config::Config;
+use crate::config::{Config, DEFAULT_MAX_BOUND_MM};
 use crate::disk::Writer;
 use crate::evidence::Evidence;
 use crate::guard::{Guard, Verdict};
@@ -21,7 +21,7 @@ use crate::voucher::{BareVoucher, Pin, Vouched, VoucherFile};
 const HEARTBEAT: Duration = Duration::from_secs(1);
 /// How soon after a jump of the wall clock the dam asks the time.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// A doubt about a reading's datum is raised again so often. Each time costs a station that is a source bytes.
+/// A doubt about the roster is raised again so often. Each time costs a station that is a source bytes.
 const DOUBT_EVERY_MS: u64 = 500;
 
 const OTHER_DATUM: &str = "the reach is not known to be on this dam's datum, so no level is good: \
@@ -35,7 +35,7 @@ pub struct Reach {
     guard: Guard,
     voucher_file: VoucherFile,
     has_time: bool,
-    /// When it last raised a doubt about a datum, while that lasts.
+    /// When it last raised a doubt about the roster, while that lasts.
     doubted_ms: Option<u64>,
     /// As last logged.
     quality: Quality,
@@ -75,10 +75,10 @@ impl Reach {
         }
     }
 
-    /// Goes on asking for as long as the time, or a reading's datum, is unverified.
+    /// Goes on asking for as long as the time, or the roster, is unverified.
     fn mind_the_time(&mut self, clocks: Clocks) {
         let (reach, has_time) = (self.pin.reach, self.guard.status().time.now_ms(clocks).is_some());
-        let is_in_doubt = self.guard.is_datum_in_doubt();
+        let is_in_doubt = self.guard.is_roster_in_doubt();
         self.doubted_ms.take_if(|ms| !is_in_doubt || *ms + DOUBT_EVERY_MS <= clocks.up_ms);
         if !has_time || (is_in_doubt && self.doubted_ms.is_none()) {
             self.doubted_ms = is_in_doubt.then_some(clocks.up_ms);
@@ -108,7 +108,8 @@ impl Dam {
         for entry in &config.reaches {
             let pin = Pin { reach: entry.reach, key: entry.key()? };
             let mut guard = Guard::new(pin.reach, pin.key, entry.period_ms, Clocks::read())
-                .keeping_to(entry.datum.clone());
+                .keeping_to(entry.datum.clone())
+                .with_max_bound(entry.max_bound_mm.unwrap_or(DEFAULT_MAX_BOUND_MM));
             if evidence.count(entry.reach)? > 0 {
                 let dir = config.evidence_dir.display();
                 tracing::error!(reach = %entry.reach, %dir, "alarm: there is evidence of a conflict");
@@ -187,8 +188,8 @@ impl Dam {
                     .iter()
                     .try_for_each(|signed| reach.take_voucher(signed, &source, &mut self.writer))?;
                 if let Some((clocks, generations)) = answers {
-                    reach.guard.hear(clocks);
                     reach.guard.hear_generations(&generations);
+                    reach.guard.hear(clocks);
                 }
             }
         }

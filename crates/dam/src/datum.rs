@@ -108,9 +108,14 @@ impl KeptDatum {
         self.disputed_ms = Some(up_ms);
     }
 
+    /// Whether the newest voucher puts this epoch on the datum that is kept.
+    pub fn covers(&self, epoch: Epoch) -> bool {
+        self.from_epoch.is_some_and(|first| first <= epoch)
+    }
+
     /// Whether the reading is on the datum that is kept. `None` until that can be told.
     pub fn holds(&self, arrival: &Arrival, bound_mm: Option<u32>) -> Option<bool> {
-        if self.from_epoch.is_none_or(|first| arrival.signed.reading.epoch < first) {
+        if !self.covers(arrival.signed.reading.epoch) {
             return Some(false);
         }
         let is_disputed = self.disputed_ms > self.settled_ms;

@@ -22,6 +22,8 @@ pub struct Monitored {
     pub panel: watch::Receiver<Panel>,
     /// For each reach of the panel: whether each of its sources is up.
     pub sources: Vec<Vec<Arc<AtomicBool>>>,
+    /// Whether the MQTT broker is connected, if the configuration names one.
+    pub has_broker: Option<Arc<AtomicBool>>,
     pub evidence_dir: PathBuf,
 }
 
@@ -32,12 +34,15 @@ pub fn serve(address: &str, monitored: Monitored) -> Result<ServerThread> {
         .with_context(|| format!("cannot serve HTTP at {address}"))
 }
 
-/// 200 only while a controller may act on every level.
+/// 200 only while every level is good, and can get to the controller.
 async fn health(State(dam): State<Arc<Monitored>>) -> Result<Response, Refusal> {
     let (panel, clocks) = (dam.panel.borrow().clone(), Clocks::read());
     let qualities = panel.reaches.iter().map(|it| (it.reach, it.quality(clocks)));
     let faults = qualities.filter(|(_, quality)| *quality != Quality::Good);
-    let faults = Vec::from_iter(faults.map(|(reach, it)| format!("{reach}: {}", it.name())));
+    let mut faults = Vec::from_iter(faults.map(|(reach, it)| format!("{reach}: {}", it.name())));
+    if dam.has_broker.as_ref().is_some_and(|it| !it.load(Relaxed)) {
+        faults.push("no connection to the MQTT broker".into());
+    }
     match faults.is_empty() {
         true => Ok(Cache::Never.on(Json(json!({"status": "ok"})))),
         false => Err(Refusal::unavailable(faults.join(", "))),
@@ -48,22 +53,32 @@ async fn scrape(State(dam): State<Arc<Monitored>>) -> Response {
     let (panel, clocks) = (dam.panel.borrow().clone(), Clocks::read());
     let reaches = panel.reaches.iter().zip(&dam.sources);
     let disk = DiskSpace::at(&dam.evidence_dir).into_iter().flat_map(DiskSpace::samples);
-    metrics::answer(reaches.flat_map(|(it, sources)| samples(it, sources, clocks)).chain(disk))
+    let broker = dam.has_broker.iter().map(|it| Sample::new("basin_dam_mqtt_up", it.load(Relaxed)));
+    let reaches = reaches.flat_map(|(it, sources)| samples(it, sources, clocks));
+    metrics::answer(reaches.chain(broker).chain(disk))
 }
 
 fn samples(status: &Status, sources: &[Arc<AtomicBool>], clocks: Clocks) -> Vec<Sample> {
     let up = sources.iter().filter(|it| it.load(Relaxed)).count();
+    let (quality, level) = status.shown(clocks);
     let mut samples = vec![
-        Sample::new("basin_dam_quality", status.quality(clocks) as u8),
+        Sample::new("basin_dam_quality", quality as u8),
         Sample::new("basin_dam_sources", sources.len() as f64),
         Sample::new("basin_dam_sources_up", up as f64),
         Sample::new("basin_dam_skipped_epochs_total", status.skipped_epochs as f64),
         Sample::new("basin_dam_forgeries_total", status.forgeries as f64),
     ];
-    if let Some(held) = &status.held {
-        samples.push(Sample::new("basin_dam_level_mm", held.signed.reading.level_mm));
-        let age_ms = status.age_ms(held, clocks);
+    if let Some(level) = level {
+        samples.push(Sample::new("basin_dam_level_mm", level.mm));
+        samples.push(Sample::new("basin_dam_bound_mm", level.bound.mm));
+        let age_ms = status.age_ms(level.at, clocks);
         samples.extend(age_ms.map(|ms| Sample::new("basin_dam_age_seconds", ms as f64 / 1000.0)));
     }
+    if let Some(bracket) = status.fresh_bracket(clocks).map(|it| it.bracket) {
+        samples.push(Sample::new("basin_dam_bracket_low_mm", bracket.low_mm()));
+        samples.push(Sample::new("basin_dam_bracket_high_mm", bracket.high_mm()));
+    }
+    let rise = status.fresh_rise_mm_per_h(clocks);
+    samples.extend(rise.map(|it| Sample::new("basin_dam_rise_mm_per_hour", it)));
     samples.into_iter().map(|it| it.of("reach", status.reach)).collect()
 }

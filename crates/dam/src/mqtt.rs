@@ -1,4 +1,4 @@
-//! Publishes each reading, with the time until which it is good.
+//! Publishes each level and bracket, with the time until which it is good.
 //!
 //! Any hop may hold a message back after the dam has sent it. So no message says that a level *is*
 //! good, or that the dam *is* running: each names a time, which the subscriber compares with its clock.
@@ -6,11 +6,14 @@
 //! Only the broker's word that it has lost the dam is retained.
 
 use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use basin_archive::wire::OutcomeJson;
-use rumqttc::{AsyncClient, EventLoop, LastWill, MqttOptions, QoS};
+use basin_reading::Epoch;
+use rumqttc::{AsyncClient, Event, EventLoop, LastWill, MqttOptions, Packet, QoS};
 use serde::Serialize;
 use serde_json::json;
 use tokio::sync::watch;
@@ -18,7 +21,7 @@ use tokio::sync::watch;
 use crate::clock::Clocks;
 use crate::config::Broker;
 use crate::registers::Panel;
-use crate::status::Status;
+use crate::status::{Dated, DatedBracket, Level, Status};
 
 const KEEP_ALIVE: Duration = Duration::from_secs(5);
 const RECONNECT_AFTER: Duration = Duration::from_secs(1);
@@ -27,30 +30,79 @@ const QUEUED_MESSAGES: usize = 16;
 
 #[derive(Clone, PartialEq, Serialize)]
 struct Message {
-    /// `None` without a reading, and while the alarm stands.
+    /// Of `reading`. `None` without one, once a later reading has ended it, and while the alarm stands.
     good_until_ms: Option<u64>,
     alarm: bool,
-    /// By the dam's own check. `None` with too few reports.
+    /// Of `reading`, by the dam's own check.
     #[serde(skip_serializing_if = "Option::is_none")]
     bound_mm: Option<u32>,
+    /// The last that has had quality 1.
     reading: Option<OutcomeJson>,
+    /// The level of quality 6, if the last level was one. It is apart from `reading`, so that a subscriber
+    /// which knows only signed levels cannot take it for one.
+    bracketed: Option<Expiring<Bracketed>>,
+    bracket: Option<Expiring<Ends>>,
+    rise_mm_per_hour: Option<i32>,
+}
+
+#[derive(Clone, PartialEq, Serialize)]
+struct Expiring<T> {
+    epoch: Epoch,
+    time_ms: u64,
+    good_until_ms: u64,
+    #[serde(flatten)]
+    value: T,
+}
+
+#[derive(Clone, PartialEq, Serialize)]
+struct Bracketed {
+    level_mm: i32,
+    bound_mm: u32,
+}
+
+#[derive(Clone, PartialEq, Serialize)]
+struct Ends {
+    low_mm: i32,
+    high_mm: i32,
+    reports: usize,
+}
+
+impl<T> Expiring<T> {
+    fn new(status: &Status, Dated { epoch, time_ms, .. }: Dated, value: T) -> Option<Self> {
+        Some(Self { epoch, time_ms, good_until_ms: status.expiry_ms(time_ms)?, value })
+    }
 }
 
 impl Message {
-    fn new(status: &Status) -> Self {
-        let held = status.held.map(|held| held.signed);
-        let expiry_ms = held.and_then(|held| status.expiry_ms(&held.reading));
-        let good_until_ms = expiry_ms.filter(|_| !status.alarm);
+    fn new(status: &Status, clocks: Clocks) -> Self {
+        let standing = status.good.filter(|it| !it.is_ended && !status.alarm);
+        let is_unsigned =
+            |it: &Level| status.good.is_none_or(|good| good.level().at.epoch < it.at.epoch);
+        let bracketed = status.last.filter(|it| is_unsigned(it) && !status.alarm);
         Self {
-            good_until_ms,
+            good_until_ms: standing.and_then(|it| status.expiry_ms(it.level().at.time_ms)),
             alarm: status.alarm,
-            bound_mm: status.bound.mm,
-            reading: held.map(OutcomeJson::from),
+            bound_mm: status.good.map(|it| it.bound.mm),
+            reading: status.good.map(|it| it.arrival.signed.into()),
+            bracketed: bracketed.and_then(|Level { at, mm, bound }| {
+                Expiring::new(status, at, Bracketed { level_mm: mm, bound_mm: bound.mm })
+            }),
+            bracket: status.last_bracket(clocks).and_then(|DatedBracket { at, bracket }| {
+                let (low_mm, high_mm) = (bracket.low_mm(), bracket.high_mm());
+                Expiring::new(status, at, Ends { low_mm, high_mm, reports: bracket.reports() })
+            }),
+            rise_mm_per_hour: status.rise_mm_per_h,
         }
     }
 }
 
-pub async fn publish(broker: Broker, password: Option<String>, panel: watch::Receiver<Panel>) {
+/// `is_up` says whether the broker has welcomed the dam, and answered it since.
+pub async fn publish(
+    broker: Broker,
+    password: Option<String>,
+    panel: watch::Receiver<Panel>,
+    is_up: Arc<AtomicBool>,
+) {
     let mut options = MqttOptions::new(&broker.client_id, &broker.host, broker.port);
     options.set_keep_alive(KEEP_ALIVE);
     let will = LastWill::new(topic(&broker, "online"), online(None), QoS::AtLeastOnce, true);
@@ -59,7 +111,8 @@ pub async fn publish(broker: Broker, password: Option<String>, panel: watch::Rec
         options.set_credentials(username, password.unwrap_or_default());
     }
     loop {
-        let Err(error) = session(&broker, options.clone(), &panel).await;
+        let Err(error) = session(&broker, options.clone(), &panel, &is_up).await;
+        is_up.store(false, Relaxed);
         let error = format!("{error:#}");
         tracing::warn!(broker = broker.host, error, "no connection to the MQTT broker");
         tokio::time::sleep(RECONNECT_AFTER).await;
@@ -79,13 +132,14 @@ async fn session(
     broker: &Broker,
     options: MqttOptions,
     panel: &watch::Receiver<Panel>,
+    is_up: &AtomicBool,
 ) -> Result<Infallible> {
     let (client, mut events) = AsyncClient::new(options, QUEUED_MESSAGES);
     events.poll().await?; // The first event is the broker's welcome.
     // An empty message takes the retained one away.
     client.publish(topic(broker, "online"), QoS::AtLeastOnce, true, "").await?;
     let ended = tokio::select! {
-        ended = drive(&mut events) => ended,
+        ended = drive(&mut events, is_up) => ended,
         ended = repeat_online(&client, broker, panel) => ended,
         ended = publish_changes(&client, broker, panel.clone()) => ended,
     };
@@ -115,9 +169,12 @@ async fn repeat_online(
     }
 }
 
-async fn drive(events: &mut EventLoop) -> Result<Infallible> {
+/// A broker may welcome a client and then drop it for what it publishes, so only an acknowledgement counts.
+async fn drive(events: &mut EventLoop, is_up: &AtomicBool) -> Result<Infallible> {
     loop {
-        events.poll().await?;
+        if let Event::Incoming(Packet::PubAck(_)) = events.poll().await? {
+            is_up.store(true, Relaxed);
+        }
     }
 }
 
@@ -130,7 +187,7 @@ async fn publish_changes(
     loop {
         let reaches = panel.borrow_and_update().reaches.clone();
         for (status, last) in reaches.iter().zip(&mut published) {
-            let message = Message::new(status);
+            let message = Message::new(status, Clocks::read());
             if last.as_ref() != Some(&message) {
                 let json = serde_json::to_vec(&message)?;
                 client.publish(topic(broker, status.reach), QoS::AtMostOnce, false, json).await?;

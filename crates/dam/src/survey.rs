@@ -2,6 +2,9 @@
 //!
 //! Every source gets to show its voucher, so that a quick liar's old one does not count even for a
 //! moment. And a name or a key that matches no reach is found now, and not in a flood.
+//!
+//! A reach that no source serves may have been retired since the dam was set up. It must not cost the controller the
+//! other reaches at a start that nobody attends, so the dam stops only if none of its reaches is served.
 
 use std::time::Duration;
 
@@ -24,8 +27,8 @@ enum Finding {
     OnlyOthers(Vec<ReachId>),
 }
 
-/// Fails if the configuration is proved wrong, or if every source says that it is.
-pub async fn survey(reach: ReachId, sources: &[Source]) -> Result<()> {
+/// Fails if the configuration is proved wrong. Returns the complaint if every source denies the reach.
+pub async fn survey(reach: ReachId, sources: &[Source]) -> Result<Option<String>> {
     let ask = async |source| timeout(PATIENCE, examine(source)).await.ok().flatten();
     let (mut served, mut denials) = (Vec::new(), 0);
     for finding in join_all(sources.iter().map(ask)).await.into_iter().flatten() {
@@ -39,15 +42,12 @@ pub async fn survey(reach: ReachId, sources: &[Source]) -> Result<()> {
             }
         }
     }
-    if denials == sources.len() {
-        served.sort();
-        served.dedup();
-        bail!(
-            "none of the `sources` of {reach} serves that reach. They serve [{}]",
-            served.join(", ")
-        );
-    }
-    Ok(())
+    served.sort();
+    served.dedup();
+    let served = served.join(", ");
+    Ok((denials == sources.len()).then(|| {
+        format!("none of the `sources` of {reach} serves that reach. They serve [{served}]")
+    }))
 }
 
 async fn examine(source: &Source) -> Option<Finding> {

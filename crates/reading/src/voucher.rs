@@ -40,6 +40,8 @@ pub struct VouchedAnnex {
     pub datum: Option<Datum>,
     /// The number of the last recovery, or zero.
     pub recovery: u64,
+    /// `None` if the tolerance rule is off.
+    pub tolerance_mm: Option<u32>,
 }
 
 impl Voucher {
@@ -69,7 +71,8 @@ impl Voucher {
         let number = |name| line(name).map_or(Some(0), |it| it.split(' ').next()?.parse().ok());
         let (scale, recovery) = (Scale { from_epoch: number("scale ")? }, number("recovery ")?);
         let datum = line("datum ").map(|it| Datum::try_from(it.to_string())).transpose().ok()?;
-        let annex = VouchedAnnex { scale, datum, recovery };
+        let tolerance_mm = line("tolerance_mm ").and_then(|it| it.parse().ok());
+        let annex = VouchedAnnex { scale, datum, recovery, tolerance_mm };
         (Sha256::digest(roster_text)[..] == self.roster).then_some(annex)
     }
 

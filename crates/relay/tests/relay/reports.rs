@@ -57,7 +57,9 @@ async fn a_reading_has_its_bound_though_the_witness_that_brings_it_trims_and_for
     until_holding(&relay, epoch, 14).await;
     honest.archive.publish_reports(epoch, &doubtful(&rig, epoch));
     until_holding(&relay, epoch, 27).await;
-    assert_eq!(served(&relay, epoch).await, None);
+    let unsigned = served(&relay, epoch).await.unwrap();
+    assert_eq!((unsigned.outcome.signed_reading(), unsigned.outcome.bound_mm), (None, None));
+    assert_eq!(unsigned.reports.len(), 27);
 
     liar.record(&[rig.group.reading_of(epoch, 1450)]);
     for mut stream in streams {
