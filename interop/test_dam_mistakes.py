@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from support.basin import small_basin
-from support.dam import GOOD, run_dam
+from support.dam import GOOD, TIME_UNVERIFIED, run_dam
 from support.system import BASIN
 
 
@@ -47,3 +47,14 @@ def test_one_source_that_denies_the_reach_does_not_stop_a_dam(basin, tmp_path):
     sources = [basin.cluster.processes[name].http for name in ("r02-s01", "w1")]
     with run_dam(tmp_path, basin.key_pem(), 1500, sources) as dam:
         dam.wait_until(quality=GOOD)
+
+
+def test_a_reach_that_no_source_serves_does_not_cost_a_dam_its_others(basin, tmp_path, capfd):
+    sources = [basin.cluster.processes["r01-s01"].http]
+    (tmp_path / "r02.pem").write_bytes(basin.key_pem("r02"))
+    retired = f'[[reaches]]\nreach = "r02"\nkey_file = "r02.pem"\nsources = {json.dumps(sources)}'
+    with run_dam(tmp_path, basin.key_pem(), 1500, sources, retired) as dam:
+        first = dam.wait_until(quality=GOOD).epoch
+        dam.wait_until(quality=GOOD, epoch=first + 2)
+        assert dam.poll("-t", "3", "-r", "16") == [str(TIME_UNVERIFIED)]
+    assert "none of the `sources` of r02 serves that reach" in capfd.readouterr().err

@@ -142,9 +142,10 @@ def test_a_dam_gives_its_own_bound_over_modbus_and_with_the_level_over_mqtt(
 ):
     port, source = free_port(), basin.cluster.processes["relay1"].http
     mqtt = f'[mqtt]\nhost = "127.0.0.1"\nport = {port}\nclient_id = "dam"\ntopic = "dam"'
+    settings = f"max_bound_mm = 450\n{mqtt}"
     with running(program("mosquitto"), "-p", str(port)):
         wait_for_port(port)
-        with run_dam(tmp_path, basin.key_pem(), None, [source], mqtt) as dam:
+        with run_dam(tmp_path, basin.key_pem(), None, [source], settings) as dam:
             dam.wait_until(quality=GOOD)
             wanted = [str(readings[0]["bound_mm"]), "4"]
             wait_for("the bound", lambda: dam.poll("-t", "3", "-r", "14", "-c", "2") == wanted)

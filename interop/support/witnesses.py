@@ -1,4 +1,4 @@
-"""Scripted witnesses, who sign a dam's nonce, scripted stations, and the voucher that names them."""
+"""Scripted stations and witnesses, and the voucher that names them."""
 
 import base64
 import hashlib

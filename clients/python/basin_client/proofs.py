@@ -37,6 +37,9 @@ class Voucher(NamedTuple):
     has_its_roster: bool
     datum: str | None
     scale_from_epoch: int
+    # These two are in hex: the scope of the reports, and the key of each station by its name.
+    charter: str
+    stations: dict[str, str]
 
 
 def check_page(reach: str, key: Ed25519PublicKey, signed: Json) -> Page:
@@ -73,6 +76,8 @@ def check_voucher(reach: str, key: Ed25519PublicKey, signed: Json) -> Voucher:
         has_its_roster=has_its_roster,
         datum=annex.get("datum"),
         scale_from_epoch=int(annex.get("scale", 0)),
+        charter=signed["charter"],
+        stations={it["name"]: it["key"] for it in signed["stations"]},
     )
 
 
@@ -128,7 +133,7 @@ def _is_settled(voucher: Voucher, ballot: bytes, value: bytes, votes: bytes) -> 
 
     seats = len(voucher.witnesses)
     faulty = (seats - 1) // 3
-    # The quorum of six witnesses has risen from four to five. Their votes have had another scope since.
+    # The quorum of six witnesses has risen from four to five, with a new scope for their votes.
     return are_cast(voucher.roster, (seats + faulty) // 2 + 1) or are_cast(
         _digest(_text("votes") + voucher.roster), seats - faulty
     )

@@ -16,6 +16,7 @@ from .datums import Datums
 from .live import Live
 from .proofs import Voucher, check_voucher
 from .reading import Outcome, Reading, Status, load_key, verify
+from .reported import Bracket, Unconfirmed, newest_reported
 from .source import LEAST_BYTES_PER_S, Deadline, Source
 
 PAGE_EPOCHS = 1000
@@ -60,6 +61,11 @@ class Reach:
         """The newest reading that any source has. It may be old."""
         readings = self._sources.ask(lambda source, _: self.verify(source.latest()))
         return max(readings, key=lambda reading: reading.epoch)
+
+    def reported(self) -> Bracket | Unconfirmed | None:
+        """Where the river stands now by the stations' own reports, even while nothing is signed."""
+        voucher = max(self._vouchers(), key=lambda it: (it.from_epoch, it.has_its_roster))
+        return newest_reported(self._sources, voucher)
 
     def stream(self, after: int | None = None) -> Iterator[Reading]:
         """Each reading after that epoch, or from now on: once, in order and for ever."""

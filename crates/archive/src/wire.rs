@@ -21,7 +21,8 @@ use serde::{Deserialize, Serialize};
 pub use self::datum::DatumName;
 pub use self::handover::{Copied, LateCursor, LateReportsJson, ReceiptJson};
 pub use self::reports::{
-    BadReport, MAX_REPORT_EPOCHS_PER_ANSWER, ReportEventJson, ReportJson, ReportsJson, WITH_REPORTS,
+    BadReport, MAX_REPORT_EPOCHS_PER_ANSWER, ReportEventJson, ReportJson, ReportedJson,
+    ReportsJson, WITH_REPORTS,
 };
 pub use self::voucher::{RosterTextJson, VoucherJson, VoucherWithRosterJson};
 
@@ -517,6 +518,8 @@ pub struct StatusJson {
     pub recent_missed: usize,
     pub recent_unknown: usize,
     pub latest: Option<OutcomeJson>,
+    #[serde(flatten)]
+    pub reported: ReportedJson,
     pub warnings: Vec<String>,
     pub documents: BTreeMap<String, serde_json::Value>,
 }

@@ -35,10 +35,10 @@ impl Ringer {
     }
 
     pub fn desk(&self) -> (Desk, Requests) {
-        let [(orders, a), (wants, b), (nonces, c), (statuses, d)] =
-            [MAX_WAITING_ORDERS, MAX_WAITING_WANTS, MAX_WAITING_NONCES, MAX_WAITING_STATUSES]
+        let [(orders, a), (wants, b), (nonces, c), (statuses, d), (reports, e)] =
+            [MAX_WAITING_ORDERS, MAX_WAITING_WANTS, MAX_WAITING_NONCES, MAX_WAITING_STATUSES, 1]
                 .map(|capacity| self.mailbox(capacity));
-        (Desk { orders, wants, nonces, statuses }, Requests([a, b, c, d]))
+        (Desk { orders, wants, nonces, statuses, reports }, Requests([a, b, c, d, e]))
     }
 }
 
@@ -101,6 +101,7 @@ pub struct Desk {
     wants: Post<Request>,
     nonces: Post<Request>,
     statuses: Post<Request>,
+    reports: Post<Request>,
 }
 
 impl Desk {
@@ -110,12 +111,13 @@ impl Desk {
             Request::Wanted(_) => self.wants.send(request),
             Request::Present(_) => self.nonces.send(request),
             Request::Status => self.statuses.send(request),
+            Request::Reports => self.reports.send(request),
         }
     }
 }
 
 /// The other side of a [`Desk`].
-pub struct Requests([Receiver<Request>; 4]);
+pub struct Requests([Receiver<Request>; 5]);
 
 impl Requests {
     pub fn oldest_of_each_kind(&self) -> Vec<Request> {

@@ -45,7 +45,9 @@ impl Needs {
             }
             // These say which roster the node holds.
             Message::Position(_) | Message::Present(..) => Self::Only("roster-"),
-            Message::AskPresent(_) => Self::Nothing,
+            Message::AskPresent(_) | Message::AskReports { .. } | Message::Reports { .. } => {
+                Self::Nothing
+            }
             // An echo follows Δ after its roster, whatever the disk does, and must not overtake it (A6).
             // But a roster's proof may carry the witness's own precommit (C2).
             Message::Rosters(_) => Self::Only("lock-log-"),

@@ -130,6 +130,8 @@ pub enum Event {
     Wanted(Epoch),
     /// The server has a question about the present. Each witness's answer is an [`Action::Answered`].
     Asked(Nonce),
+    /// A client of a station waits for the open epoch's reports. They come as [`Action::Reports`].
+    ReportsWanted,
     /// This machine's operator says that its wall clock is right, though it has jumped (T2).
     ClockConfirmed,
     /// Somebody handed in what claims to be an encoded [`Order`](crate::orders::Order). The machine
@@ -184,7 +186,7 @@ pub enum Action {
     /// Add a checked page to the archive. Pages come in any order. From then on the archive holds no
     /// `missed` for an epoch that the page calls signed: that is a gap.
     RecordPage(Box<SignedPage>),
-    /// A witness has newly checked these reports of an open epoch. Serve them to the relays, without
+    /// The node has newly checked these reports of an open epoch. Serve them to relays and dams, without
     /// waiting for any write.
     Reports(Epoch, Vec<SignedReport>),
     /// A witness has checked these reports of past epochs, all of one station. Save them for the relays,

@@ -11,7 +11,7 @@
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
-use crate::Quorum;
+use crate::{Epoch, Quorum};
 
 /// What the reports of one epoch, on one scale, amount to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,6 +69,13 @@ impl Reported {
                 highest_mm: levels[reports - 1],
             }),
         })
+    }
+
+    /// The newest bracket of these epochs. Without any, it is the summary that has the most reports. So the
+    /// first few reports of an epoch displace nothing.
+    pub fn most_telling(epochs: impl IntoIterator<Item = (Epoch, Self)>) -> Option<(Epoch, Self)> {
+        let weight = |it: Self| it.bracket().map_or(it.reports(), |_| usize::MAX);
+        epochs.into_iter().max_by_key(|&(epoch, it)| (weight(it), epoch))
     }
 
     pub fn bracket(self) -> Option<Bracket> {

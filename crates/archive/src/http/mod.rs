@@ -11,6 +11,7 @@ mod operator;
 mod origin;
 mod outcomes;
 mod pacer;
+mod passed_reports;
 mod places;
 mod present;
 mod progress;
@@ -63,6 +64,8 @@ pub enum Request {
     Wanted(Epoch),
     /// Put this nonce to the witnesses, and give their answers to [`Archive::record_answer`].
     Present(Nonce),
+    /// A subscriber of a station waits for reports. Ask a witness for those of the open epoch.
+    Reports,
     /// Publish a status with fresh details.
     Status,
     /// What claims to be an order of the authority. Dropping `ruling` answers "busy". Until it is
@@ -135,6 +138,7 @@ struct Api {
     /// The events of all reaches, on a relay.
     all_events: Option<broadcast::Sender<Bytes>>,
     round_interval: Duration,
+    is_station: bool,
     /// What each kind of work may keep busy. With none, the server starts no threads.
     cores: usize,
     queues: Queues,
@@ -169,6 +173,7 @@ impl Server {
         let api = Api {
             new_reaches: new.map(Archive::reach).collect(),
             round_interval: ROUND_INTERVAL,
+            is_station: false,
             order_turns: archives.keys().map(|&it| (it, Semaphore::new(1).into())).collect(),
             archives,
             on_request: None,
@@ -219,7 +224,7 @@ impl Server {
 
     /// Asks the witnesses about the present more sparingly, and does all its work on one thread.
     pub fn for_station(mut self) -> Self {
-        self.api.round_interval = STATION_ROUND_INTERVAL;
+        (self.api.round_interval, self.api.is_station) = (STATION_ROUND_INTERVAL, true);
         self.on_cores(0)
     }
 

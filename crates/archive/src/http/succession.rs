@@ -15,7 +15,7 @@ use tokio::task::coop::unconstrained;
 
 use super::connections::Offer;
 use super::threads::Threads;
-use super::{Api, Server, connections, present, router, stream, upkeep};
+use super::{Api, Server, connections, passed_reports, present, router, stream, upkeep};
 use crate::Archive;
 
 impl Server {
@@ -92,6 +92,7 @@ impl Api {
 async fn look_after(api: Arc<Api>, archives: Vec<Archive>) {
     tokio::join!(
         present::run(&api, &archives),
+        passed_reports::run(&api, &archives),
         stream::merge_reaches(&api, &archives),
         upkeep::run(&archives),
         upkeep::save_spare_reports(&archives),

@@ -15,7 +15,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use basin_reading::{Epoch, Member, Outcome, Roster, Scale, SignedReport, SignedVoucher, bound_mm};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 pub use self::files::{Finding, ReportFiles};
 pub use self::spare::SPARE_REPORT_EPOCHS;
@@ -33,6 +33,8 @@ pub(crate) struct Reports {
     late: late::LateLog,
     /// Apart from the archive's other changes, which wake every subscriber.
     arrivals: watch::Sender<()>,
+    /// Signals each new subscriber to the arrivals.
+    subscribed: Notify,
     /// Counts the clients that have waited for a sync.
     syncs_wanted: watch::Sender<u64>,
     /// How many of them a sync has been tried for.
@@ -247,7 +249,7 @@ impl ReportCursor {
     const PAST_EPOCHS: u64 = 2;
 
     pub fn new(archive: &Archive) -> Self {
-        Self { arrivals: archive.held_reports().arrivals.subscribe(), given: BTreeMap::new() }
+        Self { arrivals: archive.report_arrivals(), given: BTreeMap::new() }
     }
 
     /// The reports that have come since the last call.

@@ -21,18 +21,24 @@ impl Archive {
         self.reported(epoch)?.bracket()
     }
 
-    /// The newer bracket of the running epoch and the last. Without either, it is the summary of the one that
-    /// has more reports. So the first few reports of an epoch displace nothing. It never reads the disk.
+    /// The [more telling](Reported::most_telling) of the running epoch and the last. It never reads the disk.
     pub fn newest_reported(&self) -> Option<(Epoch, Reported)> {
         let running = self.schedule().epoch_at(self.present_ms());
         let fresh = running.saturating_sub(1)..=running;
         let fresh = fresh.filter(|epoch| self.has_reports_in_memory(*epoch));
-        let reported = fresh.filter_map(|epoch| Some((epoch, self.reported(epoch)?)));
-        reported.max_by_key(|(_, it)| it.bracket().map_or(it.reports(), |_| usize::MAX))
+        Reported::most_telling(fresh.filter_map(|epoch| Some((epoch, self.reported(epoch)?))))
     }
 
     /// Signals every new report of an epoch near the present, which [`Archive::changes`] does not.
     pub fn report_arrivals(&self) -> watch::Receiver<()> {
-        self.held_reports().arrivals.subscribe()
+        let arrivals = self.held_reports().arrivals.subscribe();
+        self.held_reports().subscribed.notify_one();
+        arrivals
+    }
+
+    pub(crate) async fn until_reports_are_awaited(&self) {
+        while self.held_reports().arrivals.receiver_count() == 0 {
+            self.held_reports().subscribed.notified().await;
+        }
     }
 }

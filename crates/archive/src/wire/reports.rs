@@ -1,9 +1,11 @@
 //! Stations' signed reports in JSON.
 
-use basin_reading::{Epoch, Member, NodeKey, Scale, Signature, SignedReport, Voucher};
+use basin_reading::{
+    Epoch, Member, NodeKey, Reported, Roster, Scale, Signature, SignedReport, Unconfirmed, Voucher,
+};
 use serde::{Deserialize, Serialize};
 
-use super::{OutcomeJson, VoucherJson, text};
+use super::{DatumName, OutcomeJson, VoucherJson, text};
 
 /// A request for a stream that has this header also gets `report` events.
 pub const WITH_REPORTS: &str = "basin-with-reports";
@@ -43,6 +45,56 @@ pub struct ReportJson {
 fn name<'de, D: serde::Deserializer<'de>>(input: D) -> Result<String, D::Error> {
     let name = Some(String::deserialize(input)?).filter(|it| basin_reading::is_word(it));
     name.ok_or_else(|| serde::de::Error::custom("no station can have this name"))
+}
+
+/// What the newest reports say of the river, signed or not. At most one of the two is there.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportedJson {
+    pub bracket: Option<OfEpochJson<BracketJson>>,
+    pub unconfirmed: Option<OfEpochJson<UnconfirmedJson>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OfEpochJson<T> {
+    pub epoch: Epoch,
+    pub time_ms: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub datum: Option<DatumName>,
+    pub reports: usize,
+    #[serde(flatten)]
+    pub levels: T,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BracketJson {
+    pub low_mm: i32,
+    pub high_mm: i32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnconfirmedJson {
+    pub lowest_mm: i32,
+    pub median_mm: i32,
+    pub highest_mm: i32,
+}
+
+impl ReportedJson {
+    /// The roster is the epoch's own.
+    pub fn new(roster: &Roster, epoch: Epoch, reported: Reported) -> Self {
+        let (time_ms, datum) = (roster.schedule.tick_ms(epoch), DatumName::of(roster));
+        match reported {
+            Reported::Bracket(it) => {
+                let levels = BracketJson { low_mm: it.low_mm(), high_mm: it.high_mm() };
+                let bracket = OfEpochJson { epoch, time_ms, datum, reports: it.reports(), levels };
+                Self { bracket: Some(bracket), unconfirmed: None }
+            }
+            Reported::Unconfirmed(Unconfirmed { reports, lowest_mm, median_mm, highest_mm }) => {
+                let levels = UnconfirmedJson { lowest_mm, median_mm, highest_mm };
+                let summary = OfEpochJson { epoch, time_ms, datum, reports, levels };
+                Self { bracket: None, unconfirmed: Some(summary) }
+            }
+        }
+    }
 }
 
 /// A stream's `report` event.

@@ -18,11 +18,16 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use basin_protocol::roster::Rosters;
+use futures_util::{StreamExt, stream};
 
 use self::charters::Found;
 pub use self::view::ReachView;
 use crate::joining::missing::{warn_of_missing_alerts, warn_of_missing_reaches};
+use crate::reported;
 use crate::system::{now_ms, say};
+
+/// A witness takes only so many connections from its operators.
+const REACHES_AT_ONCE: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -69,8 +74,21 @@ pub async fn run(args: Args) -> Result<()> {
 /// Each reach's health, worst first. It adds the later rosters that it learns to `reaches`.
 pub async fn survey(reaches: &mut [Rosters]) -> Vec<ReachView> {
     let (answers, now_ms) = (ask::all(reaches).await, now_ms());
-    let views = reaches.iter().zip(answers).map(|(it, answers)| ReachView::of(it, answers, now_ms));
-    let mut views = Vec::from_iter(views);
+    let views =
+        reaches.iter().zip(answers).map(|(it, answers)| (it, ReachView::of(it, answers, now_ms)));
+    let views = Vec::from_iter(views.map(|(rosters, view)| with_the_river(rosters, view, now_ms)));
+    let mut views: Vec<_> = stream::iter(views).buffered(REACHES_AT_ONCE).collect().await;
     views.sort_by_key(ReachView::rank);
     views
+}
+
+/// Adds where the river stands, if no reading says so.
+async fn with_the_river(rosters: &Rosters, mut view: ReachView, now_ms: u64) -> ReachView {
+    if !view.signing {
+        let witnesses = rosters.in_force(now_ms).witnesses.iter().zip(&view.witnesses);
+        let answering = witnesses.filter(|(_, it)| it.answers).map(|(it, _)| it.http.as_str());
+        view.reported = reported::ask(rosters, Vec::from_iter(answering)).await;
+        view.notes.extend(reported::sentence(view.reported));
+    }
+    view
 }

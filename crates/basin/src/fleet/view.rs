@@ -10,6 +10,7 @@ use basin_protocol::health::{Cause, HealthReport, Spread, State, StationHealth, 
 use basin_protocol::report::Attested;
 use basin_protocol::roster::{KnownRoster, Rosters};
 use basin_reading::{Epoch, Member, NodeKey};
+use basin_relay::wire::ReportedJson;
 use serde::{Serialize, Serializer};
 
 use super::ask::{Absence, Answer};
@@ -30,6 +31,9 @@ pub struct ReachView {
     /// Why it is not signing, and whatever else needs an operator, in words.
     pub notes: Vec<String>,
     pub spread: Option<SpreadView>,
+    /// It is asked for only while the reach is not signing.
+    #[serde(flatten)]
+    pub reported: ReportedJson,
     pub pending_orders: Vec<String>,
     /// Beside the one in use.
     pub unerased_sharings: usize,
@@ -295,6 +299,7 @@ impl ReachView {
             signing: jury.verdict(|it| Some(signs(it))) == Some(true),
             notes: Vec::new(),
             spread: jury.spread(),
+            reported: ReportedJson::default(),
             pending_orders: pending::of_reports(rosters, jury.jurors.iter().map(|it| it.report)),
             unerased_sharings: sharings.map_or(0, |it| it.0.saturating_sub(1)),
             epoch: jury.verdict(|it| Some(it.epoch())),

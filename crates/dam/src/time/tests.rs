@@ -38,7 +38,7 @@ fn error_ms(bounds: &Bounds, up_ms: u64) -> Option<i64> {
 
 #[test]
 fn liars_can_neither_give_the_time_alone_nor_lower_it() {
-    for (count, liars) in [(4, 1), (5, 2), (7, 2)] {
+    for (count, liars) in [(4, 1), (5, 2), (6, 2), (7, 2)] {
         let mut bounds = of_witnesses(count);
         let lies = Vec::from_iter((1..=liars).chain([98, 99]).map(|it| (it, -HOUR_MS)));
         hear_at_once(&mut bounds, 0, &lies);

@@ -87,6 +87,7 @@ impl Node {
             }
             Message::Hello(_)
             | Message::Survey(_)
+            | Message::AskReports { .. }
             | Message::Repair(Repair::Ask(_))
             | Message::History(Fetch(_) | FetchOutcomes(_))
             | Message::Log(log::Message::Want(_)) => {

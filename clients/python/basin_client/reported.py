@@ -1,0 +1,82 @@
+"""What the stations' own reports say of the river, with or without a signed reading.
+
+Any 15 reports of 30 stations include an honest one. So an honest gauge has reached the 15th
+highest, and one is no higher than the 15th lowest. Fewer reports may all be lies.
+"""
+
+import base64
+import time
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+from .asking import Sources
+from .proofs import Json, Voucher
+from .source import Deadline, Source
+
+
+class Bracket(NamedTuple):
+    """An honest gauge has reached `low_mm`, and an honest gauge is no higher than `high_mm`."""
+
+    epoch: int
+    time_ms: int
+    datum: str | None
+    reports: int
+    low_mm: int
+    high_mm: int
+
+
+class Unconfirmed(NamedTuple):
+    """Reports that are too few to prove anything. It is for people, and never for a gate."""
+
+    epoch: int
+    time_ms: int
+    datum: str | None
+    reports: int
+    lowest_mm: int
+    median_mm: int
+    highest_mm: int
+
+
+def newest_reported(sources: Sources, voucher: Voucher) -> Bracket | Unconfirmed | None:
+    """The newer bracket of the running epoch and the last, or else the fuller summary."""
+    last = (int(time.time() * 1000) - voucher.phase_ms) // voucher.period_ms
+    epochs = range(max(last - 1, voucher.from_epoch), last + 1)
+
+    def gather(source: Source, deadline: Deadline) -> dict[tuple[int, str], int]:
+        listed = source.json(f"reports?from={last - 1}&to={last}&raw=yes", deadline)
+        entries = [it for it in listed[:2] if it["epoch"] in epochs]
+        return {key: mm for it in entries for key, mm in _genuine(voucher, it)}
+
+    pooled = {key: mm for answer in sources.ask(gather) for key, mm in answer.items()}
+    levels = {at: sorted(mm for (it, _), mm in pooled.items() if it == at) for at in epochs}
+    found = [_summed_up(voucher, epoch, it) for epoch, it in levels.items() if it]
+    brackets = [it for it in found if isinstance(it, Bracket)]
+    return brackets[-1] if brackets else max(found[::-1], key=lambda it: it.reports, default=None)
+
+
+def _genuine(voucher: Voucher, entry: Json) -> Iterator[tuple[tuple[int, str], int]]:
+    """A bad signature is passed over, since witnesses take some that this library refuses."""
+    claims, epoch = {it["station"]: it for it in entry["reports"]}, entry["epoch"]
+    scale = f"scale {voucher.scale_from_epoch}\n" if voucher.scale_from_epoch else ""
+    for name in claims.keys() & voucher.stations.keys():
+        level_mm, key = claims[name]["level_mm"], bytes.fromhex(voucher.stations[name])
+        text = f"basin report v1\ncharter {voucher.charter}\nepoch {epoch:d}\n"
+        text += f"level_mm {level_mm:d}\n{scale}"
+        try:
+            signature = base64.b64decode(claims[name]["signature"])
+            Ed25519PublicKey.from_public_bytes(key).verify(signature, text.encode())
+        except InvalidSignature:
+            continue
+        yield (epoch, name), level_mm
+
+
+def _summed_up(voucher: Voucher, epoch: int, levels_mm: list[int]) -> Bracket | Unconfirmed:
+    liars, count = (len(voucher.stations) - 1) // 2, len(levels_mm)
+    head = epoch, epoch * voucher.period_ms + voucher.phase_ms, voucher.datum, count
+    if count <= liars:
+        return Unconfirmed(*head, levels_mm[0], levels_mm[(count - 1) // 2], levels_mm[-1])
+    ends_mm = levels_mm[liars], levels_mm[-1 - liars]
+    return Bracket(*head, min(ends_mm), max(ends_mm))
