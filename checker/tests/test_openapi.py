@@ -69,5 +69,6 @@ def test_every_kind_of_server_answers_as_described(tmp_path):
         for name in ("r01-s01", "w1", "relay1"):
             server = basin.cluster.processes[name].http
             absent = [] if name == "w1" else ["--exclude-tag=witnesses"]
+            absent += [] if name == "relay1" else ["--exclude-tag=relays"]
             schemathesis(tmp_path, server, CONFIG.format(epoch=""), "--max-examples=30", *absent)
             schemathesis(tmp_path, server, real_epoch, "--include-operation-id=getOutcome")

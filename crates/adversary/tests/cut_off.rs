@@ -6,6 +6,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use basin_adversary::sim::{Loss, NodeId, Plan, World};
+use basin_protocol::Action;
+use basin_protocol::agreement::Report;
 use basin_protocol::wire::{LateReports, Message, ToWitness};
 use basin_reading::Epoch;
 
@@ -158,4 +160,41 @@ fn a_fast_clock_makes_no_second_report() {
     reconnect(&mut world);
     world.run_epochs(120);
     assert!(!signed.borrow().late.is_empty());
+}
+
+#[test]
+fn a_liar_gets_no_more_stored_than_an_honest_station_could_send() {
+    let mut world = World::signing(Plan::of(6, 4));
+    let (witness, first) =
+        (world.founding_witnesses()[0], world.run_epochs(6 * MINUTE_EPOCHS).start);
+    let stored = Rc::new(RefCell::new(Vec::new()));
+    let sink = stored.clone();
+    world.crash_before(witness, move |action| {
+        if let Action::LateReports(reports) = action {
+            sink.borrow_mut().extend(reports.iter().map(|(epoch, _)| *epoch));
+        }
+        false
+    });
+    let send = |world: &mut World, author: NodeId, epochs: &[Epoch]| {
+        let sign = |epoch: &Epoch| {
+            (*epoch, Report::new(world.roster(), *epoch, 9999, &world.node(author).identity))
+        };
+        let late = LateReports { generation: 0, reports: epochs.iter().map(sign).collect() };
+        world.inject(STATION, witness, Message::LateReports(late).encode());
+        world.run_for_ms(500);
+    };
+    let in_turn = |world: &mut World, author, epochs: &[Epoch]| {
+        world.run_epochs(1);
+        send(world, author, epochs);
+    };
+    let future = world.epoch() + 100;
+    in_turn(&mut world, STATION, &[first - 1000]);
+    in_turn(&mut world, STATION, &[future]);
+    in_turn(&mut world, STATION, &[first + 1]);
+    send(&mut world, STATION, &[first + 2]);
+    in_turn(&mut world, STATION, &[first, first + 1]);
+    in_turn(&mut world, STATION, &Vec::from_iter(first + 10..first + 16));
+    in_turn(&mut world, STATION + 1, &[first + 30]);
+    assert_eq!(*stored.borrow(), [first + 1]);
+    assert_eq!(world.node(witness).blamed.values().sum::<u64>(), 2);
 }

@@ -117,14 +117,14 @@ fn r4_every_leaver_of_a_page_destroys_its_identity_unless_another_reach_may_need
     assert!(!is_gone("w1") && !is_gone("w4"));
 }
 
-/// The newcomer is told to copy history at a byte a second.
+/// The newcomer is told to copy history at a byte a second, so it gets only the first page that it asks for.
 #[test]
 fn r4_no_witness_is_removed_before_those_that_stay_hold_the_history() {
     let rig = Rig::signing(
         "--reaches 1 --stations 3 --witnesses 1 --relays 0 --period-ms 500 --delta-ms 35",
     );
     let first = epoch_of(&rig.reading_after("w1", 0));
-    for page in 0..3 {
+    for page in 0..4 {
         let path = format!("/v1/reaches/r01/pages?from={0}&to={0}", first + page * Page::EPOCHS);
         eventually("a page", || rig.get_json("w1", &path)?.get(0).cloned());
     }
