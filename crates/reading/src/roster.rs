@@ -121,6 +121,9 @@ pub struct Annex {
     pub reference: Option<Position>,
     /// Of each station's gauge.
     pub positions: BTreeMap<NodeKey, Position>,
+    /// The last roster that handed a lost station's share to a newcomer, and the hash of what that
+    /// newcomer was given (K9).
+    pub rebuilt: Option<(u64, [u8; 32])>,
 }
 
 impl Annex {
@@ -251,6 +254,9 @@ impl fmt::Display for Roster {
         }
         for (station, position) in &self.annex.positions {
             writeln!(f, "position {station} {position}")?;
+        }
+        if let Some((generation, bequest)) = &self.annex.rebuilt {
+            writeln!(f, "rebuilt {generation} {}", Hex(bequest))?;
         }
         Ok(())
     }

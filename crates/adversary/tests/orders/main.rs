@@ -10,6 +10,7 @@ mod hidden_rosters;
 mod leavers;
 mod lists;
 mod old_keys;
+mod rebuilding;
 mod spoilers;
 mod witnesses;
 

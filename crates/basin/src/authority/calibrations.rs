@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use basin_protocol::orders::{Conditions, List, Step};
-use basin_protocol::roster::{Calibration, Change, Gauge, KnownRoster, Rosters, Table};
+use basin_protocol::roster::{Bequest, Calibration, Change, Gauge, KnownRoster, Rosters, Table};
 use basin_reading::{Datum, Epoch, NodeKey, Roster};
 
 /// A step, and the line of the list that asked for it.
@@ -49,7 +49,9 @@ pub fn joined(
         );
     } else {
         for (_, Step { change, conditions }) in &mut others {
-            let Change::SwapStation { outgoing, incoming } = change.clone() else { continue };
+            let Some((&outgoing, incoming)) = change.swap() else { continue };
+            let (incoming, bequest) =
+                (incoming.clone(), change.bequest().cloned().unwrap_or_default());
             let table = whole.tables.remove(&incoming.key).flatten();
             let position = whole.positions.remove(&incoming.key);
             if let Some(expiry) = expiries.remove(&Some(incoming.key)) {
@@ -57,7 +59,7 @@ pub fn joined(
             }
             if table.is_some() || position.is_some() {
                 let gauge = Box::new(Gauge { datum: datum.clone(), table, position });
-                *change = Change::SwapCalibrated { outgoing, incoming, gauge };
+                *change = Change::SwapCalibrated { outgoing, incoming, gauge, bequest };
             }
         }
     }
@@ -92,12 +94,17 @@ pub fn carried_over(steps: Vec<Step>, new: &[Change], roster: &Roster) -> Vec<St
     steps
 }
 
-/// What [`joined`] made this change of.
+/// What [`joined`] and the signer made this change of.
 fn parts(change: &Change) -> Vec<Change> {
     match change.clone() {
-        Change::SwapCalibrated { outgoing, incoming, gauge } => {
-            let calibration = gauge.of(incoming.key).into();
-            vec![Change::SwapStation { outgoing, incoming }, calibration]
+        Change::SwapCalibrated { outgoing, incoming, gauge, bequest } => {
+            let calibration = (*gauge != Gauge::default()).then(|| gauge.of(incoming.key).into());
+            let (gauge, bequest) = (Box::default(), Bequest::blank(bequest.sharings()));
+            let swap = match bequest.is_empty() {
+                true => Change::SwapStation { outgoing, incoming },
+                false => Change::SwapCalibrated { outgoing, incoming, gauge, bequest },
+            };
+            [swap].into_iter().chain(calibration).collect()
         }
         other => vec![other],
     }

@@ -16,7 +16,7 @@ use super::register::Register;
 use super::request::{Action, Newcomer, Request, at_line};
 use super::standing::Standing;
 use super::succession::Succession;
-use super::{calibrations, words};
+use super::{calibrations, rebuilding, words};
 
 /// A cancellation skips so many numbers. It then kills unsent orders even if the signer has forgotten
 /// them, as after a restore.
@@ -140,12 +140,16 @@ impl Drafter<'_> {
             );
             self.without.extend(&named);
         }
-        for change in self.changes(&request.action)? {
+        for mut change in self.changes(&request.action)? {
             ensure!(
                 self.standing.has_key,
                 "{reach} has not made its key yet. Finish the founding, with `basin found` if need \
                  be, or write a new charter"
             );
+            if request.is_a_rebuild {
+                let (lost, heir) = change.swap().context("only a station's seat is rebuilt")?;
+                change = rebuilding::change(self.standing, *lost, heir.clone())?;
+            }
             let step = Step { conditions: conditions(&change, request, &named)?, change };
             // Of two rows that give one value, the later holds.
             if let Change::DeltaMs(_) | Change::ToleranceMm(_) | Change::Readdress { .. } =
@@ -359,7 +363,10 @@ impl Drafter<'_> {
             steps.iter_mut().zip(0..=u8::MAX).filter(|(it, _)| !it.conditions.is_guarded)
         {
             if let Some((outgoing, _)) = step.change.swap() {
-                step.conditions.after.extend(&dead);
+                // K9: a rebuild waits for no erasure, so each heir is seated as soon as it is there.
+                step.conditions
+                    .after
+                    .extend(dead.iter().filter(|_| step.change.bequest().is_none()));
                 dead.extend(self.standing.absent.contains(outgoing).then_some(index));
             }
         }

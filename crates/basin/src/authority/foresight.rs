@@ -36,6 +36,7 @@ fn after_an_erasure(
     let must_wait = |(earlier, (index, key)): &(usize, (usize, NodeKey))| {
         (*earlier > 0 || standing.with_old_shares.contains(key))
             && fresh.contains(index)
+            && list.steps[*index].change.bequest().is_none()
             && !matches!(list.steps[*index].change, Change::Vacate(_))
     };
     let leavers = exposed_leavers(register, standing, list).into_iter().enumerate();
@@ -54,6 +55,7 @@ fn must_be_running(register: &Register, standing: &Standing, draft: &Draft) -> V
         !bears_a_leavers_disk(&register.newest())
             && draft.fresh.contains(index)
             && draft.list.steps[*index].change.swap().is_some()
+            && draft.list.steps[*index].change.bequest().is_none()
     };
     let leavers = exposed_leavers(register, standing, &draft.list).into_iter();
     leavers.filter(is_at_risk).map(|(_, key)| key).collect()

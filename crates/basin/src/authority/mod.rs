@@ -34,6 +34,7 @@ mod patience;
 pub mod pending;
 pub mod planning;
 mod proofs;
+mod rebuilding;
 pub mod recover;
 pub mod register;
 mod request;

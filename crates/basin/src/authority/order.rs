@@ -16,6 +16,7 @@ use super::courier::{Courier, in_turn};
 use super::delivery::Delivery;
 use super::effects::warn_of_other_reaches;
 use super::erasure::conclude;
+use super::key::load_authority;
 use super::register::Register;
 use super::signer::{Numbers, Signer};
 use super::{found, recover, single, succession, words};
@@ -43,6 +44,9 @@ pub struct SignArgs {
     /// The authority's secret key, in a file or a pipe
     #[arg(long, value_name = "FILE", default_value = "authority.key")]
     authority: PathBuf,
+    /// For a rebuild: the key before that, if the stations were lost just after it was changed
+    #[arg(long, value_name = "FILE")]
+    former_authority: Vec<PathBuf>,
     // Gains signing without a terminal. Off, since a plan comes from a machine that is online. Turn it
     // on after reading `order show`. No gain was measured (journal/orders-at-the-desk.md).
     /// Sign without asking
@@ -133,7 +137,9 @@ impl SignArgs {
             .context("the plan cannot be shown, so nothing is signed")?;
         warnings.iter().for_each(|it| note(format_args!("warning: {it}")));
 
-        let signer = Signer::open(&self.authority, &self.output)?;
+        let mut signer = Signer::open(&self.authority, &self.output)?;
+        signer.former =
+            self.former_authority.iter().map(|it| load_authority(it)).collect::<Result<_>>()?;
         lists.iter().try_for_each(|(it, _)| it.check_authority(&signer.authority))?;
         ensure!(self.yes || is_confirmed()?, "nothing is signed");
         let sign = |((chain, _, succession), (register, list))| {

@@ -18,7 +18,7 @@ use super::routing::route;
 use super::sheet::{self, Identities};
 use super::stages::{Excused, Prospect};
 use super::standing::Standing;
-use super::{newcomers, succession, words};
+use super::{newcomers, rebuilding, succession, words};
 use crate::joining::missing::warn_of_missing_reaches;
 use crate::system::{note, say};
 
@@ -77,6 +77,10 @@ impl Basin<'_> {
         requests: &mut [Request],
         valid_ms: impl Fn(&Courier) -> u64,
     ) -> Result<(Vec<Draft>, Vec<String>)> {
+        in_each(couriers.iter().zip(standings), async |(it, standing)| {
+            rebuilding::check_shares(&it.register, standing, requests).await
+        })
+        .await?;
         let draft_and_check = |requests: &[Request]| {
             let each = couriers.iter().zip(standings);
             let drafts =

@@ -17,6 +17,8 @@ pub struct Request {
     pub is_guarded: bool,
     /// A leaving witness does not wait until the others hold the history (R4).
     pub despite_lacking_history: bool,
+    /// The operator's word that a swap's leaver is lost, and that its newcomer is to inherit its share (K9).
+    pub is_a_rebuild: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -94,6 +96,7 @@ impl From<Action> for Request {
             without: Vec::new(),
             is_guarded: false,
             despite_lacking_history: false,
+            is_a_rebuild: false,
         }
     }
 }

@@ -14,6 +14,7 @@ use basin_node::{MemberEntry, Versions};
 use basin_protocol::roster::{self, Calibration, Change};
 use basin_reading::{Member, Position};
 
+use super::rebuilding::OPERATORS_WORD;
 use super::request::{Action, Newcomer, Request};
 use crate::init::Tolerance;
 use crate::joining::desk::confirmed_dir;
@@ -120,6 +121,12 @@ impl<'a> Cells<'a> {
         if despite_lacking_history {
             self.take("value");
         }
+        let is_a_rebuild = keyword(verb) == "rebuild";
+        ensure!(
+            !is_a_rebuild || self.take("value").map(keyword) == Some(keyword(OPERATORS_WORD)),
+            "a rebuild keeps the key, though whoever finds enough of the lost disks has that key for \
+             ever. To accept that, give the row the `value` {OPERATORS_WORD}"
+        );
         if let Some((column, cell)) = self.unused.first_key_value() {
             bail!("{verb} takes no `{column}`, but that is {cell:?}");
         }
@@ -130,12 +137,13 @@ impl<'a> Cells<'a> {
             without,
             is_guarded,
             despite_lacking_history,
+            is_a_rebuild,
         })
     }
 
     fn action(&mut self, verb: &str, dir: &Path, identities: Identities) -> Result<Action> {
         Ok(match keyword(verb).as_str() {
-            "swap" => Action::Swap {
+            "swap" | "rebuild" => Action::Swap {
                 outgoing: self.need("out")?.into(),
                 incoming: newcomer(self.need("in")?, dir, identities)?,
             },
@@ -160,7 +168,7 @@ impl<'a> Cells<'a> {
             "retire" => Action::Retire,
             "cancel" => Action::Cancel,
             _ => bail!(
-                "the action {verb:?} is none of swap, vacate, add-witness, remove-witness, move, set, \
+                "the action {verb:?} is none of swap, rebuild, vacate, add-witness, remove-witness, move, set, \
                  calibrate, locate, retire and cancel"
             ),
         })

@@ -15,11 +15,14 @@ use basin_protocol::statement::Signed;
 
 use super::draft::NUMBERS_SKIPPED;
 use super::key::load_authority;
+use super::rebuilding;
 use super::register::Register;
 use crate::system::note;
 
 pub struct Signer {
     pub authority: Identity,
+    /// Earlier keys of the authority, to which the parts of a lost share may still open (K9).
+    pub former: Vec<Identity>,
     numbers: Numbers,
 }
 
@@ -93,7 +96,8 @@ impl Numbers {
 
 impl Signer {
     pub fn open(key: &Path, output: &Path) -> Result<Self> {
-        Ok(Self { numbers: Numbers::of(key, output), authority: load_authority(key)? })
+        let (numbers, former) = (Numbers::of(key, output), Vec::new());
+        Ok(Self { numbers, former, authority: load_authority(key)? })
     }
 
     pub fn sign(&self, register: &Register, mut list: List) -> Result<Signed<List>> {
@@ -102,8 +106,10 @@ impl Signer {
     }
 
     /// For a list that was shown with the number from [`Numbers::next`].
-    pub fn sign_as_numbered(&self, register: &Register, list: List) -> Result<Signed<List>> {
+    pub fn sign_as_numbered(&self, register: &Register, mut list: List) -> Result<Signed<List>> {
         register.check_authority(&self.authority)?;
+        let keys = Vec::from_iter([&self.authority].into_iter().chain(&self.former));
+        rebuilding::fill_in(register, &mut list, &keys)?;
         let signed = list.signed(register.rosters(), &self.authority);
         let signed =
             signed.with_context(|| format!("the list for {} is refused", register.reach()))?;

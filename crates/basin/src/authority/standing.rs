@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use basin_protocol::health::State;
+use basin_protocol::log;
 use basin_protocol::orders::{List, Step};
 use basin_protocol::roster::EntryId;
 use basin_reading::NodeKey;
@@ -34,6 +35,10 @@ pub struct Standing {
     pub is_resharing: bool,
     /// The oldest sharing, if that is to be erased.
     pub old_sharing: Option<EntryId>,
+    /// That of the newest record.
+    pub state: log::State,
+    /// The present stations and the holders of unerased sharings that are connected.
+    pub linked: BTreeSet<NodeKey>,
 }
 
 impl Standing {

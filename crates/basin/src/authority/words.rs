@@ -4,9 +4,9 @@ use basin_protocol::orders::{List, Step};
 use basin_protocol::roster::Change;
 use basin_reading::NodeKey;
 
-use super::calibrations;
 use super::register::Register;
 use super::succession::Succession;
+use super::{calibrations, rebuilding};
 use crate::init::Tolerance;
 use crate::joining::fingerprint;
 use crate::show;
@@ -32,9 +32,10 @@ pub fn change(register: &Register, list: &List, change: &Change) -> String {
     let name = |key| names(register, list, [key]);
     match change {
         Change::SwapStation { outgoing, incoming }
-        | Change::SwapCalibrated { outgoing, incoming, .. } => {
-            format!("swap {} for {}", name(outgoing), incoming.name)
-        }
+        | Change::SwapCalibrated { outgoing, incoming, .. } => match change.bequest() {
+            Some(_) => format!("rebuild the seat of {} with {}", name(outgoing), incoming.name),
+            None => format!("swap {} for {}", name(outgoing), incoming.name),
+        },
         Change::Vacate(station) => format!("vacate the seat of {}", name(station)),
         Change::AddWitness(witness) => {
             format!("add the witness {} at {}", witness.name, place(&witness.peer, &witness.http))
@@ -121,6 +122,7 @@ fn particulars(
     lines.extend(
         conditions.expires_ms.map(|it| format!("this step is good until {}", show::time(it))),
     );
+    lines.extend(rebuilding::particulars(register, list, change));
     if conditions.is_guarded {
         lines.push(
             "YOU VOUCH that the leaver's disk is locked away until the old shares are erased, and then destroyed".into(),

@@ -20,6 +20,7 @@ mod moves;
 mod operators;
 mod own_files;
 mod readings;
+mod rebuilding;
 mod recovering;
 mod reputation;
 mod rig;

@@ -190,7 +190,16 @@ impl Review<'_> {
         let outdates_waivers =
             step.change.changes_a_station() || matches!(step.change, Change::Authority(_));
         wait_unless(!outdates_waivers || self.state.founding.is_some(), || Wait::Founding)?;
+        let heard = self.log.heard_of_the_lost(self.rosters, step);
+        let heard = names(heard.iter().filter_map(|it| Some(self.rosters.last_listing(it)?.1)));
+        wait_unless(heard.is_empty(), || Wait::Silence(heard))?;
         match &step.change {
+            // K9: no sharing or erasure can be waited for, and the operator has accepted the lost disk.
+            Change::SwapCalibrated { incoming, .. }
+                if self.log.bequeathed(step).next().is_some() =>
+            {
+                self.judge_newcomer(incoming)?;
+            }
             Change::SwapStation { incoming, .. } | Change::SwapCalibrated { incoming, .. } => {
                 self.judge_old_shares(step)?;
                 self.judge_newcomer(incoming)?;

@@ -376,6 +376,7 @@ fn swap_with(outgoing: u8, incoming: u8, datum: &str, table: &Table) -> Change {
         outgoing: station(outgoing).key(),
         incoming: member(station(incoming).key()),
         gauge: Box::new(Gauge { datum, table: Some(table.clone()), position }),
+        bequest: Default::default(),
     }
 }
 

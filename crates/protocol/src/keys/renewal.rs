@@ -22,7 +22,13 @@ pub fn is_outdated(sharing: &SharingRef, roster: &KnownRoster, rosters: &Rosters
         && holders.witness_quorum().settling() == holders.witnesses.len();
     // A recovery may have dropped the very rosters with which members came and went (O14).
     let is_recovered = holders.recovery() != roster.recovery();
-    !holders.has_the_stations_of(roster) || has_lost_a_keeper || needs_confirmations || is_recovered
+    // Its parts open to the authority of its roster, whose key may have been stolen or destroyed (K9).
+    let has_another_authority = holders.settings.authority != roster.settings.authority;
+    !holders.has_the_stations_of(roster)
+        || has_lost_a_keeper
+        || needs_confirmations
+        || is_recovered
+        || has_another_authority
 }
 
 /// Whether it is 21 to 24 hours old. Its digest picks the moment, so all witnesses agree on that.

@@ -500,3 +500,44 @@ fn k6_a_station_that_has_left_is_released_only_when_its_last_share_is_erased() {
     });
     assert_eq!(released, [false, true]);
 }
+
+/// The share of station 0 that these parts give under this key.
+fn opens(reach: &Reach, sealing_key: &[u8; 32], parts: usize) -> bool {
+    let (log, charter) = (&reach.known.log, reach.known.rosters.charter());
+    let (name, result) = log.results().next().unwrap();
+    let parts = log.parts(name.id.slot, 0).map(|(at, part)| (at.keeper, part)).take(parts);
+    let name = crate::statement::Digest::of("parts", &(name.id, charter.scope)).0;
+    let splitting = basin_threshold::Splitting { name, needed: 3, old_needed: 3, sealing_key };
+    splitting.join(parts, &result.sharing, 0).is_ok()
+}
+
+#[test]
+fn k9_a_share_opens_to_the_authority_with_three_parts_and_to_no_witness() {
+    let reach = Reach::founded(4);
+    let (sharing, holder) = (reach.known.log.state().sharings[0].keep(), station(0).key());
+    let key = |own: &crate::Identity| crate::roster::sealing_key(own, &holder, sharing);
+    assert!(opens(&reach, &key(&authority()), 3));
+    assert!(!opens(&reach, &key(&authority()), 2) && !opens(&reach, &key(&witness(0)), 4));
+}
+
+/// Up to data format 9 no record said from which sharing on the parts open to the authority.
+#[test]
+fn k9_an_older_sharing_keeps_its_seal_and_is_replaced_at_once() {
+    let mut reach = Reach::new(4);
+    reach.settle(reach.proposed().unwrap());
+    reach.run((0..5).chain(0..5));
+    let mut head = reach.head(reach.proposed().unwrap());
+    head.value.state.rebuildable_from = None;
+    reach.post(Post::Head(Box::new(head)));
+    reach.run(0..5);
+    reach.settle(reach.proposed().unwrap());
+    reach.now_ms += PERIOD_MS;
+    reach.run(0..5);
+    assert!(opens(&reach, &station(0).sealing_key(), 3));
+    assert!(reach.known.log.state().blank_bequest().is_empty());
+    assert!(!reach.known.log.can_be_rebuilt(&reach.known.rosters));
+
+    reach.share(Deed::Plan(plan(&reach)));
+    let state = reach.known.log.state();
+    assert!(state.blank_bequest().sharings().eq([state.sharings[1].keep()]));
+}

@@ -1,7 +1,7 @@
 //! How a [`State`] is encoded.
 //!
-//! Records that were settled before there were orders must keep their digests. So a state without
-//! orders is encoded as it was then, and the tag of its last field says whether orders follow.
+//! Records that earlier releases settled must keep their digests. So a state without the later
+//! fields is encoded as it was then, and the tag of its last field says which of those follow.
 
 use basin_reading::Epoch;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -16,11 +16,15 @@ enum Tail {
     Empty,
     Page((EntryId, Epoch)),
     Orders(Option<(EntryId, Epoch)>, Progress),
+    Keys(Option<(EntryId, Epoch)>, Progress, Option<u64>),
 }
 
 impl Serialize for State {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let tail = match self.page {
+            page if self.rebuildable_from.is_some() => {
+                Tail::Keys(page, self.orders, self.rebuildable_from)
+            }
             page if self.orders != Progress::default() => Tail::Orders(page, self.orders),
             page => page.map_or(Tail::Empty, Tail::Page),
         };
@@ -33,10 +37,11 @@ impl<'de> Deserialize<'de> for State {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let ((founding, sharings, plan, planned_ms, failures), barred, plea_waits, erasure, tail) =
             Deserialize::deserialize(deserializer)?;
-        let (page, orders) = match tail {
-            Tail::Empty => (None, Progress::default()),
-            Tail::Page(page) => (Some(page), Progress::default()),
-            Tail::Orders(page, orders) => (page, orders),
+        let (page, orders, rebuildable_from) = match tail {
+            Tail::Empty => (None, Progress::default(), None),
+            Tail::Page(page) => (Some(page), Progress::default(), None),
+            Tail::Orders(page, orders) => (page, orders, None),
+            Tail::Keys(page, orders, rebuildable_from) => (page, orders, rebuildable_from),
         };
         Ok(Self {
             founding,
@@ -49,6 +54,7 @@ impl<'de> Deserialize<'de> for State {
             erasure,
             page,
             orders,
+            rebuildable_from,
         })
     }
 }

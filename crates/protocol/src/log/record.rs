@@ -126,10 +126,12 @@ impl Plan {
         self.keys.is_empty()
     }
 
-    /// The dealer in this seat, of the roster that holds the source.
+    /// The dealer in this seat, of the roster that holds the source, or its heir (K9).
     pub fn dealer(&self, rosters: &Rosters, seat: Seat) -> Option<NodeKey> {
-        let generation = self.source.as_ref().map_or(self.generation, |(it, _)| it.generation);
-        rosters.get(generation)?.station_key(seat)
+        match &self.source {
+            Some((source, _)) => rosters.dealer(source.keep(), seat, self.generation),
+            None => rosters.get(self.generation)?.station_key(seat),
+        }
     }
 
     /// Binds every proof and ciphertext to this plan (K3).
@@ -221,6 +223,8 @@ pub struct State {
     /// The newest entry with a page, and the last epoch of that or of the blank ones after it.
     pub page: Option<(EntryId, Epoch)>,
     pub orders: Progress,
+    /// K9: the slot of the first sharing whose parts open to the authority too.
+    pub rebuildable_from: Option<u64>,
 }
 
 impl State {
@@ -304,6 +308,7 @@ impl State {
                 let generation = result.plan.generation;
                 self.sharings.push(SharingRef { id, generation, made_ms: time_ms });
                 (self.plan, self.failures) = (None, 0);
+                self.rebuildable_from.get_or_insert(id.slot);
             }
             &Deed::Start(key) => {
                 // K4: what made the founding slow will make its record slow to spread, too.

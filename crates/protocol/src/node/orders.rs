@@ -88,7 +88,10 @@ impl Node {
     fn is_ready(&self, view: View) -> bool {
         let roster = view.known.rosters.newest();
         let can_work = match &self.station {
-            Some(station) => station.holder().has_posted_a_key(roster, &view.known.log),
+            Some(station) => {
+                station.holder().has_posted_a_key(roster, &view.known.log)
+                    || view.known.log.makes_me_an_heir()
+            }
             None => {
                 can_vote(view)
                     && (hears_the_stations(view, roster) || are_stations_dark(view))

@@ -108,6 +108,11 @@ impl Node {
         self.publish_rosters(turn, first);
         let earlier_peers = self.peers_but(from);
         self.admit_peers(turn);
+        // K9: an heir was a peer before, and has yet to be offered its parts.
+        let rebuilds = new.iter().filter(|it| it.change.bequest().is_some());
+        for (_, heir) in rebuilds.filter_map(|it| it.change.swap()) {
+            self.known.log.meet(&self.known.rosters, heir.key);
+        }
         let mut to = self.peers_but(from);
         to.extend(earlier_peers.into_iter().filter(|peer| !self.known.peers.contains_key(peer)));
         turn.send(to, &Message::Rosters(new));

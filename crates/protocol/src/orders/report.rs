@@ -70,6 +70,8 @@ pub enum Wait {
     Version(Vec<String>),
     /// The leaver of a reach of odd size, which must be running to erase its own share.
     Leaver(String),
+    /// The stations that a rebuild calls lost, and that have been heard lately.
+    Silence(Vec<String>),
 }
 
 impl fmt::Display for Wait {
@@ -94,6 +96,9 @@ impl fmt::Display for Wait {
             ),
             Self::Witnesses(names) => {
                 write!(f, "more witnesses to be ready: no word from {}", names.join(", "))
+            }
+            Self::Silence(names) => {
+                write!(f, "{} to be silent for 12 epochs, as a lost station is", names.join(", "))
             }
             Self::History => write!(f, "the witnesses that stay to hold the whole history"),
             Self::Parts(names) => {

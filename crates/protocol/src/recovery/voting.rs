@@ -89,8 +89,11 @@ impl Recovery {
 
     fn knows_enough_of_the_log(&self, at: Situation, roster: &KnownRoster) -> bool {
         // A newcomer can have voted only in this run, and need not wait for stations that are out (R4).
+        // Nor need a rebuild, which may have no station left (K9).
         self.is_sure(at)
-            && (self.sureness.is_a_newcomer || self.has_asked_around(at, roster, Told::ThePresent))
+            && (self.sureness.is_a_newcomer
+                || self.has_asked_around(at, roster, Told::ThePresent)
+                || at.log.is_rebuilding(at.rosters, at.now.unix_ms))
     }
 
     /// For each set of holders that could have signed the epoch, so many have answered and kept their

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use basin_reading::{Epoch, Member, NodeKey, Roster, Settings};
 use serde::{Deserialize, Serialize};
 
-use super::{BadRecovery, Calibration, Gauge, Recovery, Table};
+use super::{BadRecovery, Bequest, Calibration, Gauge, Recovery, Table};
 use crate::identity::is_weak;
 use crate::seats::Seats;
 use crate::statement::{Digest, Statement};
@@ -91,12 +91,14 @@ pub enum Change {
     /// As data formats 7 and 8 stored it. It keeps the tables of an earlier datum, and begins no scale.
     OldRecalibrate(Box<Calibration>),
     Recalibrate(Box<Calibration>),
-    /// A swap whose newcomer has its table and position from its first epoch (O11).
+    /// A swap whose newcomer has its table and position from its first epoch (O11), or inherits the
+    /// share of a station that is lost (K9).
     /// [`Self::swap`] matches both kinds of swap.
     SwapCalibrated {
         outgoing: NodeKey,
         incoming: Member,
         gauge: Box<Gauge>,
+        bequest: Bequest,
     },
 }
 
@@ -269,6 +271,10 @@ impl Change {
                 next.annex.positions.remove(outgoing);
                 if let Self::SwapCalibrated { gauge, .. } = self {
                     gauge.write_into(incoming, &mut next)?;
+                }
+                // Or the proof of a rebuild could pass for that of an ordinary swap of the same two.
+                if let Some(bequest) = self.bequest() {
+                    next.annex.rebuilt = Some((next.generation, Digest::of("bequest", bequest).0));
                 }
             }
             Self::Vacate(station) => {

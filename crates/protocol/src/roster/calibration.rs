@@ -27,7 +27,7 @@ pub struct Calibration {
 }
 
 /// What a swap says of its newcomer's gauge. It begins no new scale.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gauge {
     /// The datum that the table was made for. The swap applies only to a roster with that datum.
     pub datum: Option<Datum>,

@@ -19,6 +19,7 @@
 //! The second step needs a witness to remember its rosters. One that may have lost them abstains (O9).
 
 mod amendment;
+mod bequest;
 mod calibration;
 mod link;
 mod recovery;
@@ -34,6 +35,7 @@ use std::sync::Arc;
 use basin_reading::{Epoch, Member, NodeKey, Roster, Schedule};
 
 pub use self::amendment::*;
+pub use self::bequest::{Bequest, Inheritance, sealing_key};
 pub use self::calibration::{Calibration, Gauge};
 pub use self::link::*;
 pub use self::recovery::*;

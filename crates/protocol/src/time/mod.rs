@@ -99,8 +99,13 @@ impl Time<'_> {
         let (in_force, near_ms) =
             (self.rosters.in_force(now.unix_ms), now.unix_ms.saturating_sub(period_ms));
         let has_the_stations = self.clocks.bears_out(now, in_force, near_ms);
-        let has_the_witnesses = self.is_near(self.clocks.shared_ms(self.now, roster));
+        let has_the_witnesses = self.is_with_the_witnesses(roster);
         has_the_stations && has_the_witnesses
+    }
+
+    /// T2: whether it is at most a period ahead of a quorum of this roster's witnesses.
+    pub fn is_with_the_witnesses(&self, roster: &Roster) -> bool {
+        self.is_near(self.clocks.shared_ms(self.now, roster))
     }
 
     /// Whether the node's clock is at most a period past this time.

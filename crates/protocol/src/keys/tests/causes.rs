@@ -33,9 +33,10 @@ fn k2_a_roster_is_a_cause_only_if_it_changes_who_holds_shares_or_parts() {
         Change::ToleranceMm(Some(123)),
         Change::Readdress { member: first, peer: address.clone(), http: address },
         add.clone(),
-        Change::Authority(station(20).key()),
     ];
     assert!(!reshares_after(4, routine));
+    // Parts open to the authority (K9).
+    assert!(reshares_after(4, [Change::Authority(station(20).key())]));
     let swap = Change::SwapStation { outgoing: first, incoming: member(station(9).key()) };
     assert!(reshares_after(4, [swap]) && reshares_after(4, [Change::Vacate(first)]));
     for leaver in [witness(0).key(), newcomer] {

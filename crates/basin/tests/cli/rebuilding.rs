@@ -1,0 +1,44 @@
+//! A reach whose stations are destroyed, identities and all, signs again under its key (K9).
+
+use std::fs;
+
+use crate::rig::{Rig, epoch_of, eventually};
+
+#[test]
+fn k9_a_reach_that_has_lost_every_station_is_rebuilt_by_plan_sign_and_send() {
+    let rig = Rig::signing("--reaches 1 --stations 4 --witnesses 4 --relays 1 --period-ms 1500");
+    let key = rig.get("w1", "/v1/reaches/r01/key.pem").unwrap();
+    eventually("every confirmation", || {
+        let status = rig.get_json("w1", "/v1/reaches/r01/status")?;
+        status["documents"]["keys"]["sharings"][0]["unconfirmed"]
+            .as_array()?
+            .is_empty()
+            .then_some(())
+    });
+    for name in (1..=4).map(|it| format!("r01-s0{it}")) {
+        rig.kill(&name);
+        fs::remove_dir_all(rig.path(&format!("b/nodes/{name}"))).unwrap();
+    }
+    let warning = "only 0 shares are heard, and it takes 3";
+    eventually("a warning", || rig.said("status b").contains(warning).then_some(()));
+    let last = epoch_of(&rig.reading_after("w1", 0));
+
+    let rows = |action: &str, word: &str| {
+        let rows = (1..=4).map(|it| format!("{action},r01-s0{it},r01-s1{it},{word}\n"));
+        rig.write("today.csv", &format!("action,out,in,value\n{}", String::from_iter(rows)));
+    };
+    rows("swap", "");
+    rig.refuses("plan b today.csv -o today.plan", &["only 0 shares", "`rebuild`"]);
+    rows("rebuild", "");
+    rig.refuses("plan b today.csv -o today.plan", &["line 2", "despite-lost-disk"]);
+    rows("rebuild", "despite-lost-disk");
+    rig.ok("plan b today.csv -o today.plan");
+    let shown = rig.ok("order sign today.plan -o today.orders --authority b/authority.key --yes");
+    assert!(shown.contains("it is given the share of r01-s03. YOU ACCEPT"), "{shown}");
+    rig.ok("order send today.orders --dir b");
+
+    rig.write("key.pem", &key);
+    rig.write("reading.json", &rig.reading_after("relay1", last + 2).to_string());
+    rig.ok("verify --key key.pem reading.json");
+    assert!(!rig.said("status b").contains("shares are heard"));
+}
