@@ -37,6 +37,9 @@ def basin(tmp_path_factory: pytest.TempPathFactory) -> Iterator[SmallBasin]:
     with small_basin(home, stations=4) as basin:
         for trace in basin.directory.glob("traces/*.csv"):
             trace.write_text("seconds,level_mm\n0,1200\n")
+        settings, reach = basin.directory / "residents.toml", 'reach = "r01"\n'
+        stages = f"datums.{json.dumps(DATUM)}.stages_mm = [253000, 254000, 255000]\n"
+        settings.write_text(settings.read_text().replace(reach, reach + stages))
         basin.up()
         (basin.directory / "key.pem").write_bytes(basin.key_pem())
         (home / "table.csv").write_text("raw_mm,level_mm\n0,250000\n10000,260000\n")

@@ -11,6 +11,7 @@ build's export, and `feed` its alerts. Its keys guard nothing.
 
 import itertools
 import json
+import re
 import shutil
 import subprocess
 import tarfile
@@ -55,6 +56,18 @@ def basin(tmp_path, request):
         yield basin
 
 
+def table_of(basin: SmallBasin, station: str) -> list[str]:
+    """The option that gives a newcomer this station's table, if it has one."""
+    show = BASIN, "calibrate", "show", basin.directory, "--reach=r01"
+    tables = re.findall(f"at {station}, (.*)", subprocess.check_output(show, text=True))
+    if not tables:
+        return []
+    points = re.findall(r"(-?\d+) mm stands for (-?\d+)", tables[-1])
+    path = basin.directory / "table.csv"
+    path.write_text("raw_mm,level_mm\n" + "".join(f"{raw},{level}\n" for raw, level in points))
+    return [f"--table={path}"]
+
+
 def test_the_key_and_the_history_outlast_an_upgrade_from_the_last_release(basin, tmp_path):
     nodes = basin.directory / "nodes"
     key = shutil.copy(nodes / "w1" / "identity.r01.pem", tmp_path / "r01.pem")
@@ -95,7 +108,7 @@ def test_the_key_and_the_history_outlast_an_upgrade_from_the_last_release(basin,
             "its share",
             lambda: ask("status", "r01-s02")["documents"].get("keys", {}).get("holds_share"),
         )
-        basin.command("swap", "--out=r01-s01", "--in=r01-s06")
+        basin.command("swap", "--out=r01-s01", "--in=r01-s06", *table_of(basin, "r01-s01"))
         signs_after(ask("latest")["epoch"])
         wait_for("their erasure", lambda: not any(it.exists() for it in old_secrets))
 
