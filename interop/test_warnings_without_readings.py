@@ -50,7 +50,7 @@ def test_half_of_the_gauges_raise_and_end_a_warning_and_fewer_are_unconfirmed(
             river_goes_to(level_mm, news)
             for page in pages:
                 expect(page.locator("#warning-r01")).to_be_visible(visible=news != "all clear")
-                expect(page.locator("#r01 .reports")).to_contain_text(f"and {level_mm / 1000:.2f}")
+                expect(page.locator("#r01 .reports")).to_contain_text(f"at {level_mm / 1000:.2f}")
 
         basin.kill("r01-s04")
         gauge.registers = [1000]

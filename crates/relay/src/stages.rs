@@ -133,8 +133,10 @@ impl Stages {
     /// The epoch of the newest reading or bracket. A bracket is soon forgotten, so it is also no earlier than
     /// the start of the datum whose stages were last in force.
     fn newest_epoch(&self, archive: &Archive) -> Epoch {
+        // The alerts take no bracket before its epoch's deadline.
+        let ended = archive.schedule().epoch_at(archive.present_ms()).checked_sub(1);
         let bracketed =
-            archive.newest_reported().and_then(|(epoch, it)| it.bracket().map(|_| epoch));
+            ended.filter(|it| archive.has_reports_in_memory(*it) && archive.bracket(*it).is_some());
         let Some(newest) = bracketed.max(archive.latest().map(|it| it.epoch)) else {
             return Epoch::MAX;
         };

@@ -18,7 +18,7 @@ pub const NARROW_MM: u32 = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Evidence {
-    /// It has no bound, which changes as reports come and go. Beside a bracket its verdict is `Unknown`.
+    /// It lacks the relay's own additions, which may change. Beside a bracket its verdict is `Unknown`.
     #[serde(flatten)]
     outcome: OutcomeJson,
     /// The low end and the high end.
@@ -36,7 +36,8 @@ impl Deref for Evidence {
 
 impl From<OutcomeJson> for Evidence {
     fn from(outcome: OutcomeJson) -> Self {
-        Self { outcome: OutcomeJson { bound_mm: None, ..outcome }, bracket_mm: None }
+        let outcome = OutcomeJson { bound_mm: None, datum: None, undecided: false, ..outcome };
+        Self { outcome, bracket_mm: None }
     }
 }
 

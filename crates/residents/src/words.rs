@@ -7,6 +7,14 @@ pub fn metres(level_mm: &i32) -> String {
     format!("{:.2}", f64::from(level_mm.div_euclid(10)) / 100.0)
 }
 
+/// Where the river is, if it is between these two levels.
+pub fn span(range_mm: [i32; 2]) -> String {
+    match range_mm.map(|it| metres(&it)) {
+        [low, high] if low == high => format!("at {low} m"),
+        [low, high] => format!("between {low} and {high} m"),
+    }
+}
+
 pub fn clock(time_ms: &u64) -> String {
     format(*time_ms, "%H:%M:%S")
 }

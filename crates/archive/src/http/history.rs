@@ -24,7 +24,6 @@ use crate::wire::text::Text;
 use crate::wire::{DatumName, OutcomeJson, Verdict};
 use crate::{Archive, now_ms};
 
-const HEADER: &str = "reach,epoch,time_ms,time,status,level_mm,signature,bound_mm,datum\n";
 /// About 40 KB, which is all the memory that a slow client holds.
 pub const PART_ROWS: u64 = 256;
 
@@ -89,7 +88,7 @@ pub async fn csv(
     }
     let has_gaps =
         unknown == UnknownRows::Yes && newest_lacking(&rows.archive, &rows.epochs).is_some();
-    let body = in_fallible_parts([Ok(HEADER.into())].into_iter().chain(rows));
+    let body = in_fallible_parts([Ok(OutcomeJson::CSV_HEADER.into())].into_iter().chain(rows));
     Ok(with_gaps_if(has_gaps, Cache::Never.on((headers, body))))
 }
 
@@ -207,9 +206,18 @@ impl Iterator for Rows {
             if outcome.is_none() && self.unknown == UnknownRows::No {
                 return Some(Err(io::Error::other("an outcome cannot be read")));
             }
-            write_row(&mut text, self.archive.json(epoch, outcome)).expect("a string has room");
+            self.archive.json(epoch, outcome).write_csv_row(&mut text);
         }
         Some(Ok(text))
+    }
+}
+
+impl OutcomeJson {
+    pub const CSV_HEADER: &str =
+        "reach,epoch,time_ms,time,status,level_mm,signature,bound_mm,datum\n";
+
+    pub fn write_csv_row(self, text: &mut String) {
+        write_row(text, self).expect("a string has room");
     }
 }
 

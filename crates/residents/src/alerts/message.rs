@@ -238,12 +238,10 @@ impl Draft<'_> {
             (None, None) => "It is below every flood stage.".into(),
         };
         let when = words::date_and_clock(&self.reading.time_ms);
-        let [low, high] = self.reading.range_mm().unwrap_or_default().map(|it| words::metres(&it));
+        let span = words::span(self.reading.range_mm().unwrap_or_default());
         match self.reading.bracket_mm {
-            None => format!("The river stood at {low} m at {when}. {news}"),
-            Some(_) => format!(
-                "The gauges' reports put the river between {low} and {high} m at {when}. {news}"
-            ),
+            None => format!("The river stood {span} at {when}. {news}"),
+            Some(_) => format!("The gauges' reports put the river {span} at {when}. {news}"),
         }
     }
 

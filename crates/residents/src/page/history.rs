@@ -2,6 +2,7 @@
 //!
 //! Thinning picks signed readings and never averages them, so the browser can check every point.
 //! It keeps the highest of each stretch, so no crest is lost, and marks every stretch with a gap.
+//! The hydrograph has one axis, so it begins where the present datum does.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -10,13 +11,12 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::Response;
-use basin_archive::wire::text::Text;
-use basin_archive::wire::{OutcomeJson, Verdict};
+use basin_archive::wire::OutcomeJson;
 use basin_archive::{Archive, Cache, Refusal, Segments, Sharing, in_parts};
 use basin_reading::{Epoch, Outcome};
 use serde::Serialize;
 
-use crate::{Basin, words};
+use crate::Basin;
 
 const MINUTE_MS: u64 = 60_000;
 
@@ -84,7 +84,9 @@ pub fn version(archive: &Archive) -> (u64, Epoch) {
 }
 
 fn history(archive: &Archive, span_ms: u64) -> History {
-    let epochs = recent_epochs(archive, span_ms);
+    let (first, last) = recent_epochs(archive, span_ms).into_inner();
+    let datum_from = archive.latest().map_or(0, |it| archive.first_on_the_datum_of(it.epoch));
+    let epochs = first.max(datum_from)..=last;
     let stretch_epochs = epochs.clone().count().div_ceil(MAX_POINTS) as u64;
     let mut history = History {
         stretch_epochs,
@@ -140,7 +142,7 @@ pub async fn csv(
     let archive = &basin.reach(&reach)?.archive;
     let epochs = recent_epochs(archive, span_named(&span)?.ms);
     let rows = csv_rows(archive.clone(), epochs.clone());
-    let heading = String::from("reach,epoch,time_ms,time,status,level_mm,signature\n");
+    let heading = String::from(OutcomeJson::CSV_HEADER);
     let headers = [
         (CONTENT_TYPE, "text/csv".to_owned()),
         (CONTENT_DISPOSITION, format!("attachment; filename=\"{reach}-{span}.csv\"")),
@@ -152,19 +154,10 @@ pub async fn csv(
 fn csv_rows(archive: Archive, epochs: RangeInclusive<Epoch>) -> impl Iterator<Item = String> {
     chunks(epochs, CSV_ROWS_A_CHUNK).map(move |chunk| {
         let outcomes = chunk.clone().zip(archive.outcomes(chunk));
-        outcomes.map(|(epoch, outcome)| csv_row(archive.json(epoch, outcome))).collect()
+        let mut rows = String::new();
+        outcomes.for_each(|(epoch, it)| archive.json(epoch, it).write_csv_row(&mut rows));
+        rows
     })
-}
-
-fn csv_row(OutcomeJson { reach, epoch, time_ms, verdict, .. }: OutcomeJson) -> String {
-    let rest = match verdict {
-        Verdict::Signed { level_mm, signature } => {
-            format!("signed,{level_mm},{}", signature.to_text())
-        }
-        Verdict::Missed => "missed,,".into(),
-        Verdict::Unknown => "unknown,,".into(),
-    };
-    format!("{reach},{epoch},{time_ms},{},{rest}\n", words::rfc3339(&time_ms))
 }
 
 #[cfg(test)]

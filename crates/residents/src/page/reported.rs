@@ -5,7 +5,7 @@ use basin_reading::{Reported, Unconfirmed};
 use serde::Serialize;
 
 use crate::evidence::NARROW_MM;
-use crate::words::metres;
+use crate::words::{metres, span};
 
 #[derive(Serialize)]
 pub struct Reports {
@@ -28,10 +28,9 @@ impl Reports {
         };
         let text = match reported {
             Reported::Bracket(bracket) => format!(
-                "{why}. Their {} reports put the river between {} and {}\u{a0}m.",
+                "{why}. Their {} reports put the river {}.",
                 bracket.reports(),
-                metres(&bracket.low_mm()),
-                metres(&bracket.high_mm())
+                span([bracket.low_mm(), bracket.high_mm()])
             ),
             Reported::Unconfirmed(Unconfirmed { reports, lowest_mm, median_mm, highest_mm }) => {
                 format!(

@@ -7,13 +7,18 @@ use std::time::Duration;
 use axum::body::{Body, to_bytes};
 use axum::http::Request;
 use basin_archive::wire::ErrorJson;
-use basin_archive::{Limits, Server, listen};
+use basin_archive::{Keyed, Limits, Server, listen};
 use serde_json::json;
 use tower::ServiceExt;
 
 use super::*;
 use crate::alerts::saved;
 use crate::{AlertMemory, Residents, ResidentsError};
+
+/// The Ed25519 base point.
+const KEY_PEM: &str = "-----BEGIN PUBLIC KEY-----
+MCowBQYDK2VwAyEAWGZmZmZmZmZmZmZmZmZmZmZmZmZmZmZmZmZmZmZmZmY=
+-----END PUBLIC KEY-----";
 
 impl Relay {
     fn file(&self) -> std::path::PathBuf {
@@ -53,7 +58,8 @@ async fn get(residents: &Residents, path: &str, status: u16) -> String {
     let request = Request::get(path).body(Body::empty()).unwrap();
     let response = residents.routes().oneshot(request).await.unwrap();
     assert_eq!(response.status(), status, "{path}");
-    assert_eq!(response.headers()["cache-control"] == "no-store", status != 200);
+    let is_kept = status == 200 && !path.contains("/csv/");
+    assert_eq!(response.headers()["cache-control"] != "no-store", is_kept);
     String::from_utf8(to_bytes(response.into_body(), usize::MAX).await.unwrap().into()).unwrap()
 }
 
@@ -211,6 +217,26 @@ async fn the_page_gives_a_bracket_and_calls_fewer_reports_unconfirmed() {
             assert!(get(&residents, path, 200).await.contains(says), "{path}: {says}");
         }
     }
+}
+
+#[tokio::test]
+async fn the_chart_keeps_to_one_datum_and_the_download_names_each() {
+    let relay = Relay::on(Schedule { period_ms: 1000, phase_ms: 0 });
+    let (archive, now) = (&relay.archive, relay.archive.open_epoch());
+    let key = basin_archive::wire::key_from_pem(KEY_PEM).unwrap();
+    archive.publish_key(Keyed { key, first_epoch: now - 2, proof: Default::default() });
+    let mut roster = charter();
+    archive.publish_roster(roster.clone().into(), None);
+    (roster.generation, roster.from_epoch) = (1, now - 1);
+    roster.annex.datum = Some("NAVD88".to_owned().try_into().unwrap());
+    archive.publish_roster(roster.into(), Some(Vec::new().into()));
+    archive.record(&[(now - 2, signed(1234)), (now - 1, signed(412_000))]).unwrap();
+    let residents = relay.open(EXAMPLE, "a:1").unwrap();
+    let chart = get(&residents, "/reaches/r07/history/10m", 200).await;
+    assert!(chart.contains(":412000") && !chart.contains(":1234,"), "{chart}");
+    let csv = get(&residents, "/reaches/r07/csv/10m", 200).await;
+    let datums = csv.lines().take(3).map(|it| it.rsplit(',').next().unwrap());
+    assert_eq!(Vec::from_iter(datums), ["datum", "", "NAVD88"]);
 }
 
 async fn until(mut holds: impl FnMut() -> bool) {
