@@ -53,6 +53,28 @@ fn k3_k4_one_liar_and_one_witness_cannot_found_a_key_that_nobody_holds() {
     }
 }
 
+/// The same in a resharing. The liars acknowledge nothing, so the witnesses take the 16 oldest dealings. Only
+/// a complaint keeps the third out, and for that a station must fetch it whole.
+#[test]
+fn k3_two_dealings_from_a_lying_witness_keep_no_station_from_complaining_of_a_third() {
+    let mut world = World::signing(full_reach());
+    take_over(&mut world, LIARS);
+    world.enlist(&[LYING_WITNESS], Lie::Twins);
+    world.plead(0);
+    let planned = await_plan(&mut world, LYING_WITNESS);
+    world.pause(LYING_WITNESS);
+    let stations = world.honest(Role::Station);
+    show_two_dealings(&mut world, &stations, &planned);
+    post_to_witnesses(&mut world, 0, &planned.0);
+    let bad = deal(&world, (0, &world.node(0).disk), &planned.1, 3, |_| true);
+    post_to_witnesses(&mut world, 0, &Post::Dealing(bad));
+
+    assert!(world.run_until(MINUTE_MS, |world| world.sharings().len() == 2));
+    let made = newest_sharing(&world);
+    world.run_epochs(1);
+    assert_eq!(honest_holders(&world, made), 16, "the sharing was made from the bad dealing");
+}
+
 /// The same, but the third dealing cancels the highest coefficient of the 15 that come with it. So the 16
 /// oldest dealings make no sharing, and no plan fails while it has 16.
 #[test]

@@ -1,7 +1,7 @@
 //! What a new sharing costs a station, and what a witness can do with the excerpts that it carries (K3, B3).
 
 use basin_adversary::liar::Strategy;
-use basin_adversary::sim::{Lie, NodeId, Role, World};
+use basin_adversary::sim::{Fate, Lie, NodeId, Role, World};
 use basin_protocol::keys::Excerpts;
 use basin_protocol::log::{self, Post};
 use basin_protocol::wire::Message;
@@ -44,17 +44,33 @@ fn k3_the_excerpts_of_another_dealing_acknowledge_nothing_and_cost_no_share() {
     let mut world = World::signing(full_reach());
     take_over(&mut world, [0]);
     world.enlist(&[LYING_WITNESS], Lie::Twins);
+    // The honest are slow to deal, so that the liar's dealing is the oldest.
+    world.intercept(|letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Log(log::Message::Post(post)))
+            if matches!(*post, Post::Dealing(_)) && (1..30).contains(&letter.from) =>
+        {
+            Fate::DelayMs(4000)
+        }
+        _ => Fate::Pass,
+    });
     world.plead(0);
     let (head, plan) = await_plan(&mut world, LYING_WITNESS);
     world.pause(LYING_WITNESS);
+    post_to_witnesses(&mut world, 0, &head);
+    post(&mut world, LYING_WITNESS, &Vec::from_iter(1..30), &head);
+    world.run_for_ms(500);
+    let receipts =
+        world.tap(|it, message| matches!(message, Message::Receipts(_)).then_some(it.from));
     let [sound, bad] =
         [false, true].map(|cheats| deal(&world, (0, &world.node(0).disk), &plan, 1, |_| cheats));
     for (seat, excerpt) in sound.statement.dealing.excerpts(&sound.statement.ceremony, 0) {
         let message = Message::Excerpts(Excerpts { plan: plan.slot, excerpts: vec![excerpt] });
         world.inject(LYING_WITNESS, NodeId::from(seat), message.encode());
     }
-    post_to_witnesses(&mut world, 0, &head);
-    world.run_for_ms(HOP_MS);
+    let are_deceived = |_: &World| (1..30).all(|id| receipts.borrow().contains(&id));
+    assert!(world.run_until(3000, are_deceived), "some took no false excerpt");
+    // A single receipt that is still on its way would bring a true excerpt, and a complaint.
+    world.run_for_ms(1000);
     post_to_witnesses(&mut world, 0, &Post::Dealing(bad));
     assert!(world.run_until(MINUTE_MS, |world| world.sharings().len() == 2));
     let made = newest_sharing(&world);

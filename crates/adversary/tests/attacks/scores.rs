@@ -3,7 +3,6 @@
 use basin_adversary::sim::{Lie, Plan, Role, World};
 use basin_protocol::log::{self, Post, Scores};
 use basin_protocol::machine::Ledger;
-use basin_protocol::roster::Change;
 use basin_protocol::statement::Signed;
 use basin_protocol::wire::Message;
 use basin_reading::{Page, Score};
@@ -34,16 +33,19 @@ fn k7_scores_that_name_another_roster_hold_up_no_page() {
     world.assert_promises_kept();
 }
 
-/// As many stations lie as may, and score nothing. An honest one is to leave, long after the page has ended.
+/// As many stations lie as may, and score nothing. An honest one's swap is enacted before it scores the page,
+/// and takes effect afterwards.
 #[test]
 fn k7_a_station_whose_swap_is_still_to_come_scores_the_page() {
     let mut world = World::signing(Plan::of(5, 4));
     take_over(&mut world, 0..2);
     let (last_epoch, incoming) =
         (world.log().unwrap().next_page_end().unwrap(), recruit(&mut world));
-    let (outgoing, incoming) = (world.node(4).member.key, world.node(incoming).member.clone());
-    world.sign_roster(Change::SwapStation { outgoing, incoming }, last_epoch + Page::EPOCHS);
-    world.order_changes(Vec::new());
-    world.run_epochs(Page::EPOCHS + 4);
+    let scored = last_epoch - Scores::BEFORE_END;
+    world.run_to_ms(world.charter.schedule.tick_ms(scored - 1));
+    world.order_swap(4, incoming);
+    let from_epoch = world.await_enactment();
+    assert!(world.epoch() < scored && scored < from_epoch, "the swap misses its moment");
+    world.run_epochs(12);
     assert_eq!(world.node(2).disk.page(last_epoch).unwrap().page.scorecard.opinions, 3);
 }

@@ -463,7 +463,7 @@ fn assert_the_leavers_reading_stands(loss: Loss) {
     let backup = copies(&world, &world.ids(Role::Witness));
     // Only the leavers and four that have stayed hear of the signing.
     world.lose(move |letter, message| match message {
-        Message::ToStation(ToStation::Signing { .. }) | Message::History(_) => {
+        Message::ToStation(_) | Message::History(_) => {
             (6..10).contains(&letter.to) || letter.to >= 14
         }
         _ => is_confirmation(&message),
@@ -472,6 +472,7 @@ fn assert_the_leavers_reading_stands(loss: Loss) {
     assert!(world.level_mm(epoch).is_some());
     (0..6).chain(10..14).for_each(|id| world.crash(id));
     world.run_epochs(1);
+    assert!((6..10).chain(14..16).all(|id| world.node(id).disk.signed_mm(epoch).is_none()));
     world.heal_network();
     backup.into_iter().for_each(|(id, copy)| world.restart_after(id, loss, copy));
     world.run_epochs(8);
