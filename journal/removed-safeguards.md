@@ -38,4 +38,23 @@ A hoarding witness now does, and the simulator finds the false `missed` at its t
 ## Removals that no test notices
 
 A later run found entries whose attack passes without the rule. Eleven of them now name a unit test of that rule alone.
-`c5-readings-are-repeated` and `o14-dropped-misses` have since got theirs. Why the attacks pass was not traced.
+`c5-readings-are-repeated` and `o14-dropped-misses` have since got theirs.
+
+## Why those eleven attacks passed
+
+One build held all eleven removals, each behind a switch that was read from the environment. A trial then took seconds.
+No rule proved to be useless. Seven entries name an attack again, and each attack was seen to fail without its rule. Four keep their unit tests.
+
+| Safeguard | Why its attack passed without it | Now |
+|---|---|---|
+| `k5-every-witness-has-time`, `k5-parts-are-passed-on` | The witnesses repair each other's parts, and the lying witness helped with that | The liar withholds its help. Without either rule, the key is lost |
+| `k3-receipts-are-compared` | One true excerpt brings a complaint, and the bad dealing came before every station's false receipt had arrived | The bad dealing waits for the receipts, and is still the oldest. Without the rule, it enters the sharing |
+| `k3-room-for-each-witness` | The attack's third dealing was sound, and a station acknowledges a sound dealing from its excerpt, which needs no room | A new attack has a bad third dealing, which a station must fetch to complain. Without the rule, the honest get no shares of that sharing |
+| `k7-scores-of-the-pages-roster` | The script made a roster for a far later date by hand, and the leaver's scores were taken all the same | A real swap is enacted just before the scoring. Without the rule, the leaver's scores are refused |
+| `c5-earlier-holders` | The stations that were meant to miss the reading got it anyway, and gave it back to the witnesses | The scene checks that they lack it. Without the rule, a signed epoch is called `missed` |
+| `k1-keys-of-failed-plans` | Its sleepers woke and opened their shares before the erasure. The rule is for a station that has not | Another attack has that scene, and the entry names it |
+| `a3-no-spare-hop-after-the-last-call`, `s2-no-pause-near-the-deadline` | The rules save 225 ms and 50 ms. The attack asks only for the deadline, and ends 1,173 ms before it, since its liars spoil at most eight attempts and not 14 | Unit tests. An attack must first use up the rest of the period |
+| `a7-no-page-is-taken-back` | A witness drops a proposal only once its page is signed. The liars' page was only settled, so the witness could still warn of the rival | A unit test. An attack must get the page signed, while some stations hear nothing of it |
+| `k5-shares-by-name` | The stations still get shares, from a sharing that comes two slots later. So the rule saves time there, and not the key | A unit test |
+
+**Wrong guesses.** For the receipts, we first thought that the bad dealing was not among the 16 oldest, and then that witnesses forget early receipts. A trace of the messages showed the one late receipt.
