@@ -2,10 +2,10 @@ import os
 
 import pytest
 
-CORES_PER_BASIN = 2
+MOST_BASINS = 20
 
 
 @pytest.hookimpl(optionalhook=True)
 def pytest_xdist_auto_num_workers() -> int:
-    """A basin mostly waits for its next tick, but needs its cores at once when that comes."""
-    return max(1, len(os.sched_getaffinity(0)) // CORES_PER_BASIN)
+    """A basin uses a fifth of a core on average, but needs a whole one when its tick comes."""
+    return min(len(os.sched_getaffinity(0)), MOST_BASINS)

@@ -31,7 +31,15 @@ def binaries():
     assert built, "run `cargo build --release --workspace` first"
 
 
-@pytest.mark.parametrize("name", [name for name, each in SCENARIOS.items() if each.tier == CI])
+def is_short(name: str) -> bool:
+    """The others take up to twice as long. They begin first, so that none runs alone at the end."""
+    has_ceremonies = any(word in name for word in ("swap", "day", "storm", "settings", "put-back"))
+    return SCENARIOS[name].plan.stations == SMALL.stations and not has_ceremonies
+
+
+@pytest.mark.parametrize(
+    "name", sorted((name for name, each in SCENARIOS.items() if each.tier == CI), key=is_short)
+)
 def test_scenario(name, tmp_path):
     skip_if(runner.unmet_need(SCENARIOS[name]))
     result = runner.run(SCENARIOS[name], tmp_path, SEED, RELEASE_BINARIES)
