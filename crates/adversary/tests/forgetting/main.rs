@@ -13,7 +13,7 @@ use basin_protocol::machine::Ledger;
 use basin_protocol::orders::Order;
 use basin_protocol::recovery::mark;
 use basin_protocol::roster::Change;
-use basin_protocol::wire::{Message, ToStation};
+use basin_protocol::wire::Message;
 use basin_reading::{Epoch, Outcome, Page};
 
 const MINUTE_MS: u64 = 60_000;
