@@ -80,10 +80,10 @@ fn a3_witnesses_that_hold_different_readings_still_agree() {
     assert_the_bids_converge(&mut world);
 }
 
-/// Two witnesses never learn that a peak was signed. For all they know it may yet be, so they hold five
-/// epochs back (C6). They then expect low water, where the others expect a rise.
+/// Two witnesses never learn that a peak was signed. For all they know it may yet be, so they hold
+/// every later epoch back until they do (C6).
 #[test]
-fn a3_witnesses_that_hear_of_no_outcome_agree_with_the_rest_after_five_epochs() {
+fn a3_witnesses_that_hear_of_no_outcome_prevote_no_level_until_they_do() {
     let (mut world, witnesses) = reach_with_a_tie();
     let peak = world.epoch() + 1;
     for id in 1..7 {
@@ -93,9 +93,11 @@ fn a3_witnesses_that_hear_of_no_outcome_agree_with_the_rest_after_five_epochs() 
     }
     world.run_epochs(1);
     hide_the_outcomes(&mut world, [witnesses[2], witnesses[3]]);
-    let signed = world.run_epochs(6).filter(|it| world.level_mm(*it).is_some());
+    let signed = world.run_epochs(12).filter(|it| world.level_mm(*it).is_some());
     assert_eq!(Vec::from_iter(signed), [peak]);
-    assert_the_bids_converge(&mut world);
+    world.heal_network();
+    let last = world.run_epochs(2).end - 1;
+    assert!(world.level_mm(last).is_some());
 }
 
 /// The lowest report reaches only the last witness, whose view is too late for the first two.

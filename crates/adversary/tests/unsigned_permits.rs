@@ -125,6 +125,7 @@ fn c6_a_permit_that_can_never_be_signed_does_not_stop_the_reach() {
         message => is_a_call_for(epoch, &message),
     });
     world.run_epochs(4);
+    assert!((5..9).all(|id| unsigned_permits(&world, id)[0].span.first == epoch));
     let with_the_permit = snapshots(&world);
     // A later reading would end the wait by itself.
     (0..5).for_each(|id| world.set_gauge(id, |_| None));
@@ -133,6 +134,6 @@ fn c6_a_permit_that_can_never_be_signed_does_not_stop_the_reach() {
     restore(&mut world, with_the_permit);
     (0..5).for_each(|id| world.set_gauge(id, |_| Some(3000)));
     let later = world.run_epochs(3);
-    assert!((5..9).all(|id| unsigned_permits(&world, id)[0].span.first == epoch));
+    assert!((5..9).all(|id| world.node(id).outcome(epoch) == Some(Outcome::Missed)));
     assert_eq!(world.latencies(later).missed, 0, "the reach has stopped");
 }

@@ -39,6 +39,7 @@ pub const KINDS: &[(&str, Decodes)] = &[
     ("erasure", is::<Erasure>),
     ("lock-epochs-", is::<Lock<Verdict>>),
     ("lock-log-", is::<Lock<Record>>),
+    ("lock-tentative-epochs-", is::<Lock<Verdict>>),
     ("long-mark", is_mark),
     ("lost-disk", is::<Epoch>),
     ("mark", is_mark),
@@ -46,7 +47,6 @@ pub const KINDS: &[(&str, Decodes)] = &[
     ("permit-", is::<Settled<Verdict>>),
     ("post-", is::<Post>),
     ("precommits-", is::<Settled<Verdict>>),
-    ("prevoted", is::<Epoch>),
     ("proposals-", is::<Vec<Proposal>>),
     (READING_PREFIX, is::<SavedReading>),
     ("reported-ahead", is::<Epoch>),
@@ -58,6 +58,7 @@ pub const KINDS: &[(&str, Decodes)] = &[
     ("secret-part-", is::<Post>),
     ("secret-share-", Vault::is_share),
     ("stations-time", is::<(u64, u64)>),
+    ("undecided-", is::<Settled<Verdict>>),
     ("voucher", is::<VoucherSignature>),
 ];
 

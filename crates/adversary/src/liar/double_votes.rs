@@ -47,7 +47,7 @@ pub fn hide_precommit(plot: &mut Plot, letter: Letter) -> Letter {
 }
 
 fn is_for_a_permit(message: &consensus::Message<Verdict>) -> bool {
-    matches!(message, consensus::Message::Precommit(lock, _) if lock.value != Verdict::Missed)
+    matches!(message, consensus::Message::Precommit(lock, _) if lock.value.level_mm().is_some())
 }
 
 fn flatter<V: Value>(plot: &mut Plot, heard: &consensus::Message<V>) -> Vec<consensus::Message<V>> {

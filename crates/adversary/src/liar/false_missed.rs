@@ -42,7 +42,7 @@ impl FalseMissed {
     fn propose(&mut self, plot: &mut Plot, locks: &[Lock<Verdict>]) -> Option<()> {
         let roster = plot.roster();
         let (round, generation) = (round_at(&roster, plot.now_ms), roster.generation);
-        let span = locks.iter().find(|lock| lock.value != Verdict::Missed)?.span;
+        let span = locks.iter().find(|lock| lock.value.level_mm().is_some())?.span;
         let has_proposed = self.ballot.is_some_and(|it| it.round == round);
         if has_proposed || consensus::leader(&roster, round) != plot.me() {
             return None;

@@ -37,6 +37,7 @@ mod late_bids;
 mod late_proposal;
 mod late_reports;
 mod mint;
+mod no_oath;
 mod patient;
 mod plead;
 mod plot;

@@ -26,6 +26,7 @@ use super::late_asks::LateAsks;
 use super::late_bids::LateBids;
 use super::late_proposal::LateProposal;
 use super::late_reports::LateReports;
+use super::no_oath::NoOath;
 use super::patient::Patient;
 use super::plead::Plead;
 use super::second_reading::SecondReading;
@@ -143,7 +144,7 @@ impl Strategy {
             Self::Hoard => {
                 tricks![Hoard::default(), FalseMissed::default(), StallSigning::default()]
             }
-            Self::FalseHistory => tricks![FalseHistory, BadKeeper],
+            Self::FalseHistory => tricks![FalseHistory, BadKeeper, NoOath],
             Self::Flood => tricks![Flood::default(), BadCoordinator::greedy()],
             Self::BadDealer => tricks![
                 BadDealer::default(),
@@ -174,6 +175,7 @@ impl Strategy {
             Self::Slander => tricks![Slander::default(), BadRecords::default()],
             Self::Patient => tricks![
                 Patient::default(),
+                NoOath,
                 Drag::Wholly,
                 TwoViews::at_the_last_moment(),
                 BadCoordinator::stalling()

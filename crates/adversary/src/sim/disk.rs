@@ -7,8 +7,12 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use basin_protocol::Ledger;
+use basin_protocol::consensus::Settled;
+use basin_protocol::history::UNDECIDED_PREFIX;
 use basin_protocol::keys::Vault;
 use basin_protocol::machine::{Damage, Label};
+use basin_protocol::statement::load;
+use basin_protocol::verdict::Verdict;
 use basin_reading::{Epoch, Outcome, SignedPage};
 use bytes::Bytes;
 use rand::Rng;
@@ -46,6 +50,16 @@ pub(super) enum Write {
 impl Disk {
     pub fn mark(&self) -> Option<Vec<u8>> {
         self.values.get(&Label(Label::MARK.into())).map(|mark| mark.to_vec())
+    }
+
+    /// Whether the epoch has no outcome, and its page or else a saved proof says that it is closed (C3, K8).
+    pub fn is_undecided(&self, epoch: Epoch) -> bool {
+        let mut proofs = load::<Settled<Verdict>>(&self.values, UNDECIDED_PREFIX);
+        self.outcome(epoch).is_none()
+            && match self.page_over(epoch) {
+                Some(signed) => signed.page.undecided.contains(&epoch),
+                None => proofs.any(|it| it.span.slots().contains(&epoch)),
+            }
     }
 
     pub fn vault(&self) -> Vault {

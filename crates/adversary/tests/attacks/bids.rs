@@ -246,10 +246,13 @@ fn a3_witnesses_that_hold_different_last_readings_agree() {
     set_river(&mut world, 2000);
     world.run_epochs(3);
     drop_where(&mut world, |_, to, _| to == WITNESSES[0]);
-    set_river(&mut world, 3100);
+    set_river(&mut world, 4000);
     world.run_epochs(2);
     world.heal_network();
     keep_in_the_dark(&mut world, WITNESSES[0]);
+    // This reading shows it that the epochs which it lacks are closed (C6).
+    set_river(&mut world, 3100);
+    world.run_epochs(1);
     set_river(&mut world, 3000);
     assert_agree_though_their_bids_differ(&mut world);
 }

@@ -46,17 +46,32 @@ fn show_a_retired_rival(world: &mut World, epoch: Epoch) {
     show(world, LIAR, &[RETURNING], &Message::ToStation(ToStation::Conflict(rival)));
 }
 
+/// The station refuses the epoch for good, and the liars could have it signed at any time.
 #[test]
-fn c6_a_rival_of_retired_witnesses_that_a_station_has_saved_stops_no_reach() {
+#[should_panic(expected = "it took a recovery")]
+fn known_issue_a_rival_of_retired_witnesses_that_a_station_has_saved_stops_no_reach() {
+    let mut has_gone_on = true;
     for knows_the_rosters in [false, true] {
         let (mut world, epoch) = with_a_station_that_trusts_retired_keys();
         let has_all =
             |it: &World| it.node(RETURNING).disk.values.keys().any(|it| it.0 == "roster-4");
         assert!(!knows_the_rosters || world.run_until(4000, has_all));
         show_a_retired_rival(&mut world, epoch);
-        assert_on_time(&mut world, epoch + 3..epoch + 44);
-        assert!(world.run_until(10 * MINUTE_MS, |it| it.history.is_undecided(epoch)), "pages stop");
+        let last = world.run_epochs(8).end - 1;
+        has_gone_on &= world.level_mm(last).is_some();
+        world.run_recovery(&[]);
+        let resumed = world.run_epochs(8).end;
+        assert_on_time(&mut world, resumed..resumed + 4);
+        assert!(
+            world.run_until(10 * MINUTE_MS, |it| it
+                .history
+                .pages
+                .values()
+                .any(|page| page.last_epoch >= epoch)),
+            "pages stop"
+        );
     }
+    assert!(has_gone_on, "it took a recovery");
 }
 
 /// No station is misled. The calls for one epoch are lost for so many periods, and a liar says that it refuses.
@@ -80,14 +95,7 @@ fn assert_in_order_beside_a_false_refusal(periods: u64) {
 
 #[test]
 fn c6_a_rival_of_retired_witnesses_puts_no_late_epoch_out_of_order() {
-    assert_in_order_beside_a_false_refusal(2);
-}
-
-/// The refusal may be true, and then it is for good.
-#[test]
-#[should_panic(expected = "out of order")]
-fn known_issue_a_rival_of_retired_witnesses_puts_no_very_late_epoch_out_of_order() {
-    assert_in_order_beside_a_false_refusal(4);
+    [2, 4].into_iter().for_each(assert_in_order_beside_a_false_refusal);
 }
 
 #[test]

@@ -122,8 +122,7 @@ fn c5_nodes_that_are_all_emptied_deny_no_reading() {
 }
 
 #[test]
-#[should_panic(expected = "pages have stopped")]
-fn known_issue_readings_that_every_node_has_lost_stop_no_page() {
+fn k8_readings_that_every_node_has_lost_stop_no_page() {
     let (world, has_a_page) = all_lose_a_reading(Loss::PutBack);
     assert!(world.level_mm(world.epoch() - 1).is_some());
     assert!(has_a_page, "pages have stopped");

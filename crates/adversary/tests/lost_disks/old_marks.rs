@@ -26,7 +26,7 @@ pub fn write_a_mark_without_rounds(world: &mut World, id: NodeId) {
 }
 
 /// The last witness is down. The others lock a level and hear no precommit. The first then restarts on
-/// what `upgrade` leaves it. Returns whether it votes on that epoch again.
+/// what `upgrade` leaves it. Returns whether it votes for that level again.
 fn votes_after(upgrade: impl FnOnce(&mut World, Epoch)) -> bool {
     let mut world = World::signing(Plan::of(5, 4));
     world.crash(8);
@@ -38,9 +38,12 @@ fn votes_after(upgrade: impl FnOnce(&mut World, Epoch)) -> bool {
     upgrade(&mut world, epoch);
     world.start(FIRST);
     let last = world.run_epochs(8).end - 1;
-    assert!(world.level_mm(last).is_some(), "readings wait too");
     let votes = world.level_mm(epoch).is_some();
     assert_eq!(world.warns(FIRST, "has forgotten its votes on epoch"), !votes);
+    assert_eq!(world.level_mm(last).is_some(), votes, "later levels wait for it");
+    world.start(8);
+    let last = world.run_epochs(4).end - 1;
+    assert!([epoch, last].iter().all(|it| world.level_mm(*it).is_some()));
     votes
 }
 
@@ -54,8 +57,8 @@ fn c5_a_mark_without_rounds_still_says_how_far_the_locks_had_reached() {
 }
 
 #[test]
-fn c5_a_mark_of_format_5_still_says_which_lock_makes_up_for_a_lost_one() {
-    let votes = [0_u64, 1].map(|round| {
+fn c5_a_mark_of_format_5_still_says_whether_the_round_of_a_lost_lock_is_known() {
+    let votes = [0_u64, u64::MAX].map(|round| {
         votes_after(|world, epoch| {
             write(world, FIRST, encode(&(extents(world), 0_u64, vec![(Span::one(epoch), round)])));
             world.node_mut(FIRST).disk = Disk::default();

@@ -26,6 +26,25 @@ pub trait Value: Clone + Serialize + DeserializeOwned {
     /// Two values are the same if their digests are. No value of another line has the same one.
     fn digest(&self) -> Digest;
 
+    /// Whether it says that the slots have nothing.
+    fn is_empty(&self) -> bool {
+        false
+    }
+
+    /// The empty value that only closes the slots, if the line has one. A firm one may be settled after it.
+    fn tentative() -> Option<Self> {
+        None
+    }
+
+    fn is_tentative(&self) -> bool {
+        self.is_empty() && Self::tentative().is_some_and(|it| it.digest() == self.digest())
+    }
+
+    /// Whether both may be settled for one slot.
+    fn agrees_with(&self, other: &Self) -> bool {
+        (self.is_empty() && other.is_empty()) || self.digest() == other.digest()
+    }
+
     /// A quorum has prevoted it in round 0. It may keep their votes, but its digest must not change.
     fn on_first_prevotes(&mut self, _: &Signatures) {}
 }
@@ -55,8 +74,7 @@ impl<V: Value> Backed<V> {
     pub fn check(&self, phase: Phase, roster: &KnownRoster) -> Result<(), Offence> {
         assert_eq!(self.generation, roster.generation, "votes count only under their own roster");
         require(self.span.is_well_formed(), Offence::Malformed)?;
-        let (witnesses, needed) = (&roster.witnesses, roster.witness_quorum().settling());
-        self.votes.check(&Vote(phase, self.ballot()), roster.scope, witnesses, needed)
+        roster.check_votes(&Vote(phase, self.ballot()), &self.votes)
     }
 }
 
@@ -66,18 +84,21 @@ pub enum Motion<V> {
     Fresh(Span, V),
     /// The value of an earlier lock, for some of that lock's slots.
     Cited(Span, Lock<V>),
+    /// A tentative value, in place of the empty value of an earlier lock.
+    Weakened(Span, V, Lock<V>),
 }
 
 impl<V> Motion<V> {
     pub fn span(&self) -> Span {
         match self {
-            Self::Fresh(span, _) | Self::Cited(span, _) => *span,
+            Self::Fresh(span, _) | Self::Cited(span, _) | Self::Weakened(span, ..) => *span,
         }
     }
 
     pub fn value(&self) -> &V {
         match self {
-            Self::Fresh(_, value) | Self::Cited(_, Backed { value, .. }) => value,
+            Self::Fresh(_, value) | Self::Weakened(_, value, _) => value,
+            Self::Cited(_, lock) => &lock.value,
         }
     }
 }

@@ -3,38 +3,49 @@
 use super::locks::newest_locks;
 use super::poll::{Poll, PollId};
 use super::{
-    Consensus, Heading, Line, Lock, MAX_MOTIONS, Message, Motion, Output, Proposal, Span, Value,
-    leader, led_times, round_at,
+    Consensus, Heading, Line, Lock, MAX_MOTIONS, Message, Motion, Output, Proposal, Round, Span,
+    Value, leader, led_times, round_at,
 };
 use crate::identity::verify;
 use crate::offence::{Offence, require};
 use crate::statement::Signed;
 
 impl<V: Value + PartialEq> Consensus<V> {
-    /// C3: as a round begins, the witness shows the leader its locks.
+    /// C3: as a round begins, the witness shows the leader its locks, and says if it cannot swear.
     pub(super) fn show_locks(
         &mut self,
         line: &impl Line<Value = V>,
         now_ms: u64,
         span: Span,
         open: &[Span],
-    ) -> Option<Output<V>> {
-        let roster = line.voting_roster(span)?;
-        let round = round_at(roster, now_ms);
-        let id = self.enter(line, now_ms, (span, round, roster.generation))?;
-        if std::mem::replace(&mut self.poll(id).has_shown_locks, true) {
-            return None;
+    ) -> Vec<Output<V>> {
+        let Some(roster) = line.voting_roster(span) else { return Vec::new() };
+        let (round, generation) = (round_at(roster, now_ms), roster.generation);
+        let id = self.enter(line, now_ms, (span, round, generation));
+        if id.is_none_or(|id| std::mem::replace(&mut self.poll(id).has_shown_locks, true)) {
+            return Vec::new();
         }
-        let is_due = |lock: &&Lock<V>| {
-            open.iter().any(|span| span.overlaps(lock.span)) && !line.gives_way(&lock.value)
-        };
-        let locks: Vec<_> =
-            self.locks().iter().rev().filter(is_due).take(MAX_MOTIONS).cloned().collect();
-        (!locks.is_empty())
-            .then(|| Output::Send(vec![leader(roster, round)], Message::Locks(locks)))
+        // The locks that can bar a fresh value go first, and then those on the most urgent slots.
+        let ranked =
+            self.locks.all().rev().filter(|it| !line.gives_way(&it.value)).filter_map(|it| {
+                Some((
+                    it.value.is_empty(),
+                    open.iter().position(|span| span.overlaps(it.span))?,
+                    it,
+                ))
+            });
+        let mut ranked = Vec::from_iter(ranked);
+        ranked.sort_by_key(|&(is_empty, place, _)| (is_empty, place));
+        let locks = Vec::from_iter(ranked.into_iter().take(MAX_MOTIONS).map(|it| it.2.clone()));
+        let unsworn = open.iter().find(|it| cannot_swear(line, round, **it));
+        let unsworn = unsworn.map(|&span| Message::CannotSwear { span, round, generation });
+        let messages =
+            (!locks.is_empty()).then_some(Message::Locks(locks)).into_iter().chain(unsworn);
+        messages.map(|it| Output::Send(vec![leader(roster, round)], it)).collect()
     }
 
-    /// C3: for each slot, the value of the newest earlier lock, or else a fresh one.
+    /// C3: for each slot, the value of the newest earlier lock, or else a fresh one. Locks on empty values
+    /// bar no fresh one, so a run of slots that has only those takes one motion.
     pub(super) fn lead(
         &self,
         line: &impl Line<Value = V>,
@@ -49,16 +60,12 @@ impl<V: Value + PartialEq> Consensus<V> {
             lock.round < id.round && line.vouching_roster(lock.span, lock.generation).is_some()
         };
         let locks: Vec<_> =
-            self.locks().iter().chain(self.shown.values().flatten()).filter(is_citable).collect();
+            self.locks.all().chain(self.shown.values().flatten()).filter(is_citable).collect();
+        let barring = Vec::from_iter(locks.iter().copied().filter(|it| !it.value.is_empty()));
         let pieces =
-            open.iter().filter(is_ours).flat_map(|span| newest_locks(*span, locks.clone()));
-        let motion = |(span, lock): (Span, Option<&Lock<V>>)| match lock {
-            Some(lock) => Some(Motion::Cited(span, lock.clone())),
-            None => {
-                let closing =
-                    || line.closing(id.round).filter(|_| self.last_prevoted == Some(span));
-                line.fresh(id.round).or_else(closing).map(|value| Motion::Fresh(span, value))
-            }
+            open.iter().filter(is_ours).flat_map(|span| newest_locks(*span, barring.clone()));
+        let motion = |(span, barring): (Span, Option<&Lock<V>>)| {
+            self.motion(line, id, span, barring.map_or(&[], |_| &locks))
         };
         let mut motions: Vec<_> = pieces.take(MAX_MOTIONS).filter_map(motion).collect();
         motions.retain(|it| !line.gives_way(it.value()));
@@ -68,6 +75,31 @@ impl<V: Value + PartialEq> Consensus<V> {
             let signed = Signed::new(proposal, roster.scope, &self.identity);
             Output::Send(roster.witness_keys(), Message::Proposal(signed))
         })
+    }
+
+    fn motion(
+        &self,
+        line: &impl Line<Value = V>,
+        id @ PollId { round, .. }: PollId,
+        span: Span,
+        locks: &[&Lock<V>],
+    ) -> Option<Motion<V>> {
+        let is_closed = line.is_tentatively_closed(span);
+        let may_follow = |value: &V| !is_closed || (value.is_empty() && !value.is_tentative());
+        let citable = locks.iter().filter(|it| it.span.covers(span) && may_follow(&it.value));
+        let is_unsworn = self.polls[&id].is_unsworn || cannot_swear(line, round, span);
+        let tentative = V::tentative().filter(|_| is_unsworn && !is_closed);
+        match (citable.max_by_key(|it| it.round), tentative) {
+            (Some(&lock), Some(value)) if lock.value.is_empty() => {
+                Some(Motion::Weakened(span, value, lock.clone()))
+            }
+            (Some(&lock), _) => Some(Motion::Cited(span, lock.clone())),
+            (None, tentative) => {
+                let closing = || line.closing(round).filter(|_| self.last_prevoted == Some(span));
+                let value = tentative.or_else(|| line.fresh(round)).or_else(closing);
+                value.map(|value| Motion::Fresh(span, value))
+            }
+        }
     }
 
     /// C4. Seeing is not voting: a proposal counts against another even if the witness cannot vote on it.
@@ -147,7 +179,12 @@ impl<V: Value + PartialEq> Consensus<V> {
                 Motion::Fresh(..) => {
                     (line.check(span, value) == Ok(true) && line.approves(id.round, value), None)
                 }
-                Motion::Cited(_, lock) => {
+                Motion::Weakened(_, _, lock)
+                    if !(value.is_tentative() && lock.value.is_empty()) =>
+                {
+                    continue;
+                }
+                Motion::Cited(_, lock) | Motion::Weakened(_, _, lock) => {
                     let is_earlier = lock.round < id.round && lock.span.covers(span);
                     (is_earlier && Self::is_genuine(line, lock) == Ok(true), Some(lock.round))
                 }
@@ -162,4 +199,11 @@ impl<V: Value + PartialEq> Consensus<V> {
         }
         out
     }
+}
+
+/// Whether only the tentative value would get this witness's prevote, of those that can close these slots afresh.
+fn cannot_swear<L: Line>(line: &L, round: Round, span: Span) -> bool {
+    L::Value::tentative().is_some()
+        && !line.is_tentatively_closed(span)
+        && line.fresh(round).is_some_and(|it| line.contradicts(span, &it))
 }

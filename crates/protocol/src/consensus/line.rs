@@ -35,7 +35,8 @@ pub trait Line {
     /// Checks what any value of these slots must prove by itself. `false` if the witness cannot tell.
     fn check(&self, span: Span, value: &Self::Value) -> Result<bool, Offence>;
 
-    /// C5: whether the witness knows that any of these slots is settled on another value.
+    /// C5: whether any of these slots is or may be settled on a contrary value, by what the witness
+    /// knows or has forgotten.
     fn contradicts(&self, _: Span, _: &Self::Value) -> bool {
         false
     }
@@ -52,6 +53,11 @@ pub trait Line {
 
     /// C3: what to propose where there is no lock.
     fn fresh(&self, round: Round) -> Option<Self::Value>;
+
+    /// C3: whether these slots are settled on a tentative value, so that only an empty one can follow.
+    fn is_tentatively_closed(&self, _: Span) -> bool {
+        false
+    }
 
     /// What to propose where there is no lock and nothing fresh, once the witness has prevoted a leader's
     /// value there. A liar may hold a lock on that, and could cite it for as long as the slot is open (C3).

@@ -28,6 +28,8 @@ pub(super) struct Poll<V> {
     /// When to propose, if this witness leads.
     pub lead_at_ms: Option<u64>,
     pub has_shown_locks: bool,
+    /// C3: a witness has told this leader that it cannot swear.
+    pub is_unsworn: bool,
     /// The first that it has seen, and whether it has seen another.
     pub heading: Option<Signed<Heading>>,
     pub is_contested: bool,
@@ -55,6 +57,7 @@ impl<V: Value> Poll<V> {
             times,
             lead_at_ms,
             has_shown_locks: false,
+            is_unsworn: false,
             heading: None,
             is_contested: false,
             proposal: None,
@@ -114,7 +117,7 @@ impl<V: Value> Poll<V> {
         if cast >= 2 * MAX_MOTIONS {
             return Ok(false);
         }
-        vote.check(self.roster.scope, from, &signature)?;
+        vote.check(self.roster.vote_scope(), from, &signature)?;
         self.votes.entry(vote).or_default().0.insert(seat, signature);
         Ok(true)
     }

@@ -103,7 +103,7 @@ fn kinds(outputs: Vec<Output<u8>>) -> Vec<&'static str> {
     let kind = |output| match output {
         Output::Save(Action::Put(..)) => "save",
         Output::Save(_) => "erase",
-        Output::Send(_, Message::Locks(_)) => "locks",
+        Output::Send(_, Message::Locks(_) | Message::CannotSwear { .. }) => "locks",
         Output::Send(_, Message::Proposal(_) | Message::Seen(_)) => "proposal",
         Output::Send(_, Message::Prevote(..)) => "prevote",
         Output::Send(_, Message::Precommit(..)) => "precommit",

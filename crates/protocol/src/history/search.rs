@@ -165,6 +165,8 @@ pub struct Searches {
     pub copying: Copying,
     /// L1: it is a witness that has postponed an epoch, and so may not have read the last one's votes yet.
     pub is_busy: bool,
+    /// C6: the epoch that was open when it last asked for one that holds up the levels, and that one.
+    hurried: (Epoch, Epoch),
 }
 
 impl Searches {
@@ -182,6 +184,7 @@ impl Searches {
             next_page,
             copying,
             is_busy: false,
+            hurried: (0, 0),
         }
     }
 
@@ -198,6 +201,11 @@ impl Searches {
         } else if self.wanted.len() < MAX_WANTED {
             self.wanted.push((epoch, Search { sources: self.sources, ..Search::default() }));
         }
+    }
+
+    /// C6: whether to ask now for this epoch, which holds up the levels. It does so once an epoch.
+    pub fn hurry(&mut self, now: Epoch, awaited: Epoch) -> bool {
+        std::mem::replace(&mut self.hurried, (now, awaited)) != (now, awaited)
     }
 
     /// This peer's answer had something new.

@@ -25,7 +25,9 @@ impl Node {
                     permits.push(permit.reading());
                     continue;
                 }
-                Learned::Settled(Proof::Missed(ref missed)) => (None, missed.span.last),
+                Learned::Settled(Proof::Missed(ref it) | Proof::Undecided(ref it)) => {
+                    (None, it.span.last)
+                }
                 Learned::Page(ref it) => {
                     self.refute_page(turn, &it.page);
                     (Some(Topic::Page(it.page.first_epoch)), it.page.last_epoch)
@@ -59,6 +61,7 @@ impl Node {
                 let told = witness.tell(turn.view(&self.known), learned, from);
                 self.apply(turn, told);
             }
+            self.witness.iter_mut().for_each(|it| it.on_outcome(turn.now.unix_ms));
             if let (Some(witness), Some(topic)) = (&mut self.witness, topic) {
                 witness.on_signed(turn.view(&self.known), topic);
             }

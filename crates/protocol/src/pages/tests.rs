@@ -3,11 +3,9 @@
 use basin_reading::Outcome;
 
 use super::*;
-use crate::consensus::Span;
-use crate::fixture::{PERIOD_MS, Reach, amend, decided, settled, station, witness};
-use crate::history::{Learned, PATIENCE_EPOCHS};
+use crate::fixture::{PERIOD_MS, Reach, amend, station, witness};
+use crate::history::PATIENCE_EPOCHS;
 use crate::roster::Change;
-use crate::verdict::Proof;
 
 fn scores(reach: &Reach, page: &Page, seat: u8, off_mm: u16) -> Signed<Scores> {
     let (author, scores) = (station(seat), vec![Score { off_mm, ..Score::default() }; 5]);
@@ -102,32 +100,7 @@ fn k7_a_leader_can_neither_forge_nor_repeat_a_score_nor_leave_out_one_that_was_p
 
 fn wait(reach: &mut Reach, now: Epoch) {
     let (first, known) = (reach.first_epoch(), &mut reach.known);
-    known.wait.update((now, true), (first, 0), (&known.rosters, &known.history), &reach.archive);
-}
-
-#[test]
-fn k8_a_witness_gives_up_on_precommits_only_after_its_own_wait_and_never_on_a_permit() {
-    let mut reach = Reach::founded(4);
-    let (first, epoch) = (reach.first_epoch(), reach.first_epoch() + 1);
-    let page = reach.fill_page_but(epoch);
-    let outcome = reach.archive.outcomes.remove(&epoch).unwrap();
-    reach.archive.outcomes.extend((page.last_epoch + 1..first + 200).map(|it| (it, outcome)));
-    (first + 80..first + 120).for_each(|now| wait(&mut reach, now));
-    let (rosters, charter) = (&reach.known.rosters, reach.known.rosters.charter());
-    let permit = settled(charter, Span::one(epoch), decided(charter, epoch, 100, 3));
-    let Proof::Permit(permit) = Proof::of_checked(permit, rosters) else { unreachable!() };
-    reach
-        .known
-        .history
-        .note_precommits(&[permit.without_decides()], rosters, &reach.archive)
-        .unwrap();
-    for now in first + 120..=first + 120 + PATIENCE_EPOCHS {
-        assert!(!passes(&reach, &page, &[]));
-        wait(&mut reach, now);
-    }
-    assert!(passes(&reach, &page, &[]));
-    reach.known.history.keep(vec![Learned::Settled(Proof::Permit(permit))], &reach.archive);
-    assert!(!passes(&reach, &page, &[]));
+    known.wait.update((now, true), (first, 0), &known.rosters, &reach.archive);
 }
 
 #[test]
@@ -138,18 +111,11 @@ fn k8_a_witness_prevotes_an_undecided_epoch_only_after_its_own_wait_and_if_it_kn
     let outcome = reach.archive.outcomes.remove(&epoch).unwrap();
     // Another epoch is open, so that the wait does not end with this one's outcome.
     reach.archive.outcomes.extend((page.last_epoch + 2..first + 200).map(|it| (it, outcome)));
-    amend(&mut reach.known.rosters, first + 80, Change::RemoveWitness(witness(3).key()));
     for now in first + 80..=first + 80 + PATIENCE_EPOCHS {
         assert!(!passes(&reach, &page, &[]));
         wait(&mut reach, now);
     }
     assert!(passes(&reach, &page, &[]));
     reach.archive.outcomes.insert(epoch, outcome);
-    assert!(!passes(&reach, &page, &[]));
-    reach.archive.outcomes.remove(&epoch);
-    let (rosters, charter) = (&reach.known.rosters, reach.known.rosters.charter());
-    let permit = settled(charter, Span::one(epoch), decided(charter, epoch, 100, 3));
-    let permit = Learned::Settled(Proof::of_checked(permit, rosters));
-    reach.known.history.keep(vec![permit], &reach.archive);
     assert!(!passes(&reach, &page, &[]));
 }

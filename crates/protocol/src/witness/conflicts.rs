@@ -52,27 +52,9 @@ impl Conflicts {
     }
 }
 
-/// A station that had missed some rosters may have saved a rival of retired witnesses. That stops nobody
-/// else, but the station refuses the epoch for good, and later epochs must not wait for it (C6).
-pub fn on_rivals(view: View, shown: Vec<Proposal>) -> Result<Vec<Effect>, Offence> {
-    let Knowledge { rosters, history, .. } = view.known;
-    let mut effects = on_proposals(view, shown.clone())?;
-    for rival in shown.iter().filter(|it| it.instance(rosters).is_none()) {
-        let permit =
-            history.permit(rival.epoch).filter(|_| !history.is_refused(rival.epoch, rosters));
-        if permit.is_some_and(|it| it.reading().level_mm != rival.level_mm)
-            && let Some(retired) = rosters.get(rival.generation)
-        {
-            rival.check_prevotes(retired)?;
-            effects.push(Effect::Misled(rival.epoch));
-        }
-    }
-    Ok(effects)
-}
-
 /// Checks and saves those that it lacks of one epoch's proposals. Lying witnesses may have shown them
 /// to a few stations only, so it shows all, which then need no witness to refuse another level (A8).
-fn on_proposals(view: View, shown: Vec<Proposal>) -> Result<Vec<Effect>, Offence> {
+pub fn on_proposals(view: View, shown: Vec<Proposal>) -> Result<Vec<Effect>, Offence> {
     let are_rivals = shown.is_sorted_by(|a, b| a.epoch == b.epoch && a.level_mm != b.level_mm);
     require(shown.len() <= 2 && are_rivals, Offence::Malformed)?;
     let mut genuine = Vec::new();

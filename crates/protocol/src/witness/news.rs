@@ -37,7 +37,7 @@ impl Witness {
             // A station looks for a page from when its record is settled (H1).
             Learned::Page(_) => true,
             // Every witness makes this proof, so those on duty send the last epoch's.
-            Learned::Settled(Proof::Missed(it)) => {
+            Learned::Settled(Proof::Missed(it) | Proof::Undecided(it)) => {
                 it.span.first.checked_add(1) == Some(view.epoch())
                     && !view.is_on_duty(it.span.first)
             }

@@ -6,14 +6,15 @@ use std::sync::Arc;
 
 use basin_reading::{Epoch, NodeKey, Page};
 
+use super::epoch_order::awaited_by;
 use super::handover::Handover;
 use super::lines::Epochs;
 use super::{Witness, conflicts};
 use crate::agreement::{Choosing, Context, Gathering, Grounded, Instance, Leftovers, Step};
 use crate::consensus::{Line, Span};
 use crate::enactment::scale_in_doubt_from;
-use crate::machine::Action;
 use crate::offence::Offence;
+use crate::recovery::Slots;
 use crate::seats::{Seat, Seats};
 use crate::verdict::Verdict;
 use crate::view::{Effect, View};
@@ -157,11 +158,12 @@ impl Witness {
     ) -> Result<Vec<Effect>, E> {
         let roster = view.known.rosters.at(epoch);
         let (awaited, generation) = (self.absences.awaited(roster), roster.generation);
-        let is_barred = !self.epoch_order.allows_a_level(view, self.epochs.locks(), epoch);
+        let is_barred = awaited_by(view, epoch).is_some();
         let Some(open) = self.open(view, epoch) else { return Ok(Vec::new()) };
         open.choosing.is_barred = is_barred;
-        let may_sign =
-            !sits_out(view, epoch) && Epochs(view).voting_roster(Span::one(epoch)).is_some();
+        let may_sign = !sits_out(view, epoch)
+            && Epochs(view).voting_roster(Span::one(epoch)).is_some()
+            && view.may_vote(Slots::Epochs(Span::one(epoch)));
         let at = Context { now: view.now, may_sign, awaited, hindsight: &|it| view.hindsight(it) };
         let send = |(witness, step): (Seat, Step)| {
             let to = vec![roster.witnesses[usize::from(witness)].key];
@@ -173,16 +175,18 @@ impl Witness {
         let news = open.handover.news(open.choosing.instance(), open.choosing.gathering.reports());
         effects.extend(news.map(Effect::Act));
         open.prevote_at_ms = None;
-        if may_sign && let Some((choice, save)) = self.take_choice(view, epoch) {
+        if may_sign
+            && !is_barred
+            && let Some(choice) = self.take_choice(view, epoch)
+        {
             effects.extend(self.prevote_first(view, epoch, Verdict::Level(Box::new(choice))));
-            effects.push(Effect::Act(save));
         }
         Ok(effects)
     }
 
-    /// A5, C6: its choice, once. A quorum of stations must have reached this witness, or a permit might
+    /// A5: its choice, once. A quorum of stations must have reached this witness, or a permit might
     /// hold up the reach while too few can sign it.
-    fn take_choice(&mut self, view: View, epoch: Epoch) -> Option<(Grounded, Action)> {
+    fn take_choice(&mut self, view: View, epoch: Epoch) -> Option<Grounded> {
         let open = self.open.get_mut(&epoch).filter(|it| !it.has_prevoted)?;
         let choice = open.choosing.gathering.hears_a_quorum().then(|| open.choosing.choice())??;
         // O11: the next record may put this epoch on another scale than its reports are on.
@@ -191,10 +195,8 @@ impl Witness {
         }
         let round_begins_ms = Epochs(view).first_round(epoch)?.start;
         open.prevote_at_ms = Some(round_begins_ms).filter(|it| *it > view.now.unix_ms);
-        let prevote = || self.epoch_order.prevote(view, self.epochs.locks(), epoch);
-        let save = open.prevote_at_ms.is_none().then(prevote)??;
-        open.has_prevoted = true;
-        Some((choice, save))
+        open.has_prevoted = open.prevote_at_ms.is_none();
+        open.has_prevoted.then_some(choice)
     }
 
     /// C5: every prevote in an epoch's round 0 passes through here.

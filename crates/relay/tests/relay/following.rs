@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use axum::extract::Request;
 use axum::middleware::{Next, from_fn};
-use basin_archive::wire::{PageJson, StatusJson, Verdict, key_to_pem};
+use basin_archive::wire::{OutcomeJson, PageJson, StatusJson, Verdict, key_to_pem};
 use basin_archive::{Keyed, Limits};
 use basin_node::CharterFile;
 use basin_protocol::orders::rehearsal::{enact, sign_old_format};
@@ -137,6 +137,36 @@ async fn missed_takes_a_proof_and_no_number_of_bare_claims() {
     }
     time_to_be_fooled().await;
     assert_eq!(relay.archive.newest(unproved..=now - 151), None);
+}
+
+#[tokio::test]
+async fn c3_undecided_takes_a_proof_shows_on_streams_and_gives_way_to_an_outcome() {
+    let mut rig = Rig::new(Group::unhurried(), 20);
+    let first = rig.first_epoch;
+    rig.start(0..4);
+    let charter = rig.rosters.charter();
+    for (witness, epochs, signers) in [(0, first..=first, 2), (1, first + 1..=first + 3, 3)] {
+        let proof = proofs::undecided(charter, epochs.clone(), &rig.signers(charter, signers));
+        rig.witnesses[witness].archive.publish_undecided(epochs, proof);
+    }
+    let relay = rig.relay();
+    eventually("the proof is taken", async || relay.archive.is_undecided(first + 1)).await;
+    let answer = client().get(&relay.http, &format!("/v1/reaches/r07/epochs/{}", first + 1)).await;
+    let json: serde_json::Value = answer.unwrap().json().unwrap();
+    assert!(json["status"] == "unknown" && json["undecided"] == true, "{json}");
+
+    let reading = rig.group.reading(first + 3);
+    rig.witnesses[2].miss(first + 2..=first + 2, rig.proof_of_missed(first + 2..=first + 2));
+    rig.witnesses[2].record(&[reading]);
+    relay.until_holding((first + 2, Outcome::Missed)).await;
+    relay.until_holding(reading).await;
+    let client = client();
+    let stream = client.stream(&relay.http, "/v1/reaches/r07/stream", Some(first - 1)).await;
+    let mut events = stream.unwrap();
+    for expected in [("unknown", false), ("unknown", true), ("missed", false), ("signed", false)] {
+        let it: OutcomeJson = events.next(Duration::from_secs(10)).await.unwrap().json().unwrap();
+        assert_eq!((it.verdict.status(), it.undecided), expected);
+    }
 }
 
 #[tokio::test]

@@ -24,6 +24,11 @@ pub fn missed(roster: &KnownRoster, epochs: RangeInclusive<Epoch>, by: &[&Identi
     settle(roster, Span { first, last }, Verdict::Missed, by)
 }
 
+pub fn undecided(roster: &KnownRoster, epochs: RangeInclusive<Epoch>, by: &[&Identity]) -> Bytes {
+    let (first, last) = epochs.into_inner();
+    settle(roster, Span { first, last }, Verdict::Undecided, by)
+}
+
 /// The signers take the first seats, whether or not those are theirs.
 fn settle(roster: &KnownRoster, span: Span, value: impl Value, signers: &[&Identity]) -> Bytes {
     let (generation, votes) = (roster.generation, Signatures::default());

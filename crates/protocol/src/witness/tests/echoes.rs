@@ -4,7 +4,6 @@ use basin_reading::{Outcome, Signature};
 
 use super::*;
 use crate::agreement::Grounded;
-use crate::history::PATIENCE_EPOCHS;
 use crate::wire::Conflict;
 
 fn level(reach: &Reach, level_mm: i32) -> Grounded {
@@ -114,26 +113,36 @@ fn c6_a_permit_that_later_rosters_disallow_holds_up_no_level() {
     let allows_a_level = [first - 1, first].map(|from_epoch| {
         let change = Change::Settings(reach.known.rosters.charter().settings);
         amend(&mut reach.known.rosters, from_epoch, change);
-        EpochOrder::default().allows_a_level(reach.view(), &[], first + 1)
+        awaited_by(reach.view(), first + 1).is_none()
     });
     assert_eq!(allows_a_level, [false, true]);
 }
 
 #[test]
-fn c6_an_unsigned_permit_holds_up_levels_and_its_page_unless_it_has_two_proposals() {
+fn c6_an_unsigned_permit_holds_up_levels_unless_it_has_two_proposals() {
     let (ref mut reach, first) = with_a_permit();
-    let states = [100, 101].map(|level_mm| {
-        reach.archive.outcomes.clear();
+    let awaited = [100, 101].map(|level_mm| {
         echo(reach, level_mm, true);
-        let allows_a_level = EpochOrder::default().allows_a_level(reach.view(), &[], first + 1);
-        let mut wait = crate::history::Wait::default();
-        let known = (&reach.known.rosters, &reach.known.history);
-        let undecided_after = (1..=2 * PATIENCE_EPOCHS).find(|signed_since| {
-            reach.archive.outcomes.insert(first + signed_since, signed());
-            wait.update((first + signed_since + 1, true), (first, 0), known, &reach.archive);
-            wait.undecided(first, known, &reach.archive) == [first]
-        });
-        (allows_a_level, undecided_after)
+        awaited_by(reach.view(), first + 1)
     });
-    assert_eq!(states, [(false, None), (true, Some(PATIENCE_EPOCHS + 1))]);
+    assert_eq!(awaited, [Some(first), None]);
+}
+
+#[test]
+fn c6_an_open_epoch_holds_up_levels_however_old_it_is_unless_a_later_one_is_signed() {
+    let mut reach = Reach::founded(4);
+    let (first, now) = (reach.first_epoch(), reach.first_epoch() + 1000);
+    reach.archive.outcomes.extend((first + 1..now).map(|it| (it, Outcome::Missed)));
+    assert_eq!(awaited_by(reach.view(), now), Some(first));
+    reach.archive.outcomes.insert(now - 2, signed());
+    assert_eq!(awaited_by(reach.view(), now), None);
+}
+
+/// That takes too many faults. Liars may have shown its reading to a client, so it is still signed (S4).
+#[test]
+fn c6_a_permit_of_an_undecided_epoch_holds_up_no_level() {
+    let (mut reach, first) = with_a_permit();
+    let proof = settled(reach.known.rosters.charter(), Span::one(first), Verdict::Undecided);
+    reach.known.history.keep(vec![Learned::Settled(Proof::Undecided(proof))], &reach.archive);
+    assert_eq!(awaited_by(reach.view(), first + 1), None);
 }
