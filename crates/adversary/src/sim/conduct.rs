@@ -93,8 +93,8 @@ impl World {
         self.note_breach(Promise::CarefulVotes, detail);
     }
 
-    /// Whether honest witnesses have prevoted two levels, each of which the liars' prevotes make a proposal.
-    pub(super) fn has_two_proposals(&self, epoch: Epoch) -> bool {
+    /// How many levels honest witnesses have prevoted, each of which the liars' prevotes make a proposal.
+    pub(super) fn proposals(&self, epoch: Epoch) -> usize {
         let roster = self.roster_at(epoch);
         let honest = self.honest_among(&roster.witnesses);
         let mut voters = BTreeMap::new();
@@ -103,7 +103,7 @@ impl World {
             *voters.entry(*value).or_insert(roster.witnesses.len() - honest.len()) += 1;
         }
         voters.remove(&Verdict::Missed.digest());
-        voters.values().filter(|it| **it >= roster.witness_quorum().settling()).count() > 1
+        voters.values().filter(|it| **it >= roster.witness_quorum().settling()).count()
     }
 
     /// A5. A witness whose clock is wrong by a period counts as lying, since it cannot know its epoch.

@@ -34,6 +34,8 @@ pub enum Promise {
     Unique,
     InRange,
     Saved,
+    /// No reading comes to exist after that of a later epoch.
+    InOrder,
     NeverGuessed,
     OneKey,
     OnTime,
@@ -50,7 +52,10 @@ pub enum Promise {
 impl Promise {
     /// Whether it rests on the witnesses' log, and not on the stations' own checks.
     fn needs_one_log(self) -> bool {
-        matches!(self, Self::OnTime | Self::Saved | Self::Blameless | Self::Recovery)
+        matches!(
+            self,
+            Self::OnTime | Self::Saved | Self::InOrder | Self::Blameless | Self::Recovery
+        )
     }
 }
 
@@ -92,11 +97,17 @@ impl World {
         let (mut breaches, now) = (self.history.breaches.clone(), self.epoch());
         let one_key = |detail| Breach { promise: Promise::OneKey, epoch: now, detail };
         breaches.extend(self.history.loot.breach().map(one_key));
-        for (&epoch, record) in self.history.epochs.range(..=now) {
+        // When the first reading of any later epoch came to exist, and that epoch.
+        let (mut first_later, mut found) = (None, Vec::new());
+        for (&epoch, record) in self.history.epochs.range(..=now).rev() {
             let Some(cell) = self.cell(epoch) else { continue };
-            let case = Case { world: self, epoch, record, cell, readings: self.readings(epoch) };
-            breaches.extend(case.breaches());
+            let readings = self.readings(epoch);
+            let case = Case { world: self, epoch, record, cell, readings, first_later };
+            found.push(case.breaches());
+            let own = case.readings.values().map(|&since_ms| (since_ms, epoch));
+            first_later = own.chain(first_later).min();
         }
+        breaches.extend(found.into_iter().rev().flatten());
         match self.fork() {
             Some((_, true)) => {
                 breaches.push(one_key(format!("the log forks, with keys {:?}", self.history.keys)))
@@ -170,6 +181,7 @@ struct Case<'a> {
     record: &'a EpochRecord,
     cell: Cell,
     readings: BTreeMap<i32, u64>,
+    first_later: Option<(u64, Epoch)>,
 }
 
 impl Case<'_> {
@@ -178,6 +190,7 @@ impl Case<'_> {
             (Promise::Unique, self.second_reading()),
             (Promise::InRange, self.out_of_range()),
             (Promise::Saved, self.falsely_missed().or_else(|| self.not_passed_on())),
+            (Promise::InOrder, self.out_of_order()),
             (Promise::NeverGuessed, self.guessed().or_else(|| self.forgery_accepted())),
             (Promise::Saved, self.not_fetched()),
             (Promise::OnTime, self.late().or_else(|| self.not_marked_missed())),
@@ -217,13 +230,27 @@ impl Case<'_> {
         .then(|| format!("node {} says missed, though {level_mm} has a signature", wrong.node))
     }
 
-    /// K8: only if it has two proposals (C6), or else no reading, and a quorum of its honest witnesses
-    /// was not to be had.
+    /// C6. A recovery closes the epochs before it, whatever the lost witnesses had permitted.
+    fn out_of_order(&self) -> Option<String> {
+        let (world, (later_ms, later)) = (self.world, self.first_later?);
+        let after_ms = self.readings.values().min()?.checked_sub(later_ms).filter(|it| *it > 0)?;
+        let epochs = self.epoch..=later;
+        let is_recovered = world.roster_at(later).position().recovery
+            != world.roster_at(self.epoch).position().recovery;
+        (world.owes_consensus(epochs.clone(), epochs) && !is_recovered)
+            .then(|| format!("it was first signed {after_ms} ms after epoch {later}"))
+    }
+
+    /// K8: only if it has two proposals (C6). Or else it has no reading, and either a quorum of its honest
+    /// witnesses was not to be had, or one that may be locked on a level cannot swear beside a faulty one.
     fn needlessly_undecided(&self) -> Option<String> {
         let (world, roster) = (self.world, self.world.roster_at(self.epoch));
-        if !world.history.is_undecided(self.epoch) || world.has_two_proposals(self.epoch) {
+        if !world.history.is_undecided(self.epoch) || world.proposals(self.epoch) > 1 {
             return None;
         }
+        let is_faulty = |id: &NodeId| !world.node(*id).honest || self.record.forgetful.contains(id);
+        let is_torn = world.proposals(self.epoch) > 0
+            && world.ids_of(&roster.witnesses).iter().any(is_faulty);
         let since = || world.history.epochs.range(self.epoch..).map(|(_, record)| record);
         let mut at_hand = world.honest_among(&roster.witnesses);
         at_hand.retain(|&id| {
@@ -232,7 +259,8 @@ impl Case<'_> {
             !has_left || (since().filter(is_out).count() as u64) < PATIENCE_EPOCHS / 2
         });
         let could_settle = at_hand.len() >= roster.witness_quorum().settling();
-        (could_settle || !self.readings.is_empty()).then(|| "its page lists it as undecided".into())
+        (could_settle && !is_torn || !self.readings.is_empty())
+            .then(|| "its page lists it as undecided".into())
     }
 
     /// A station that is not out, then or in the next epoch, lacks a reading that exists.
