@@ -1,6 +1,7 @@
 //! A new operator's slips. Each is refused before it lasts, with the way out. No reach runs here.
 
 use crate::rig::{Rig, Stopped, ask, eventually, succeeded};
+use crate::swaps::told;
 
 const ENROL: &str = "enrol desk --authority authority.pub --witnesses localhost:1";
 const CHARTER: &str = "charter desk r01 --stations 3 --yes --witnesses w1";
@@ -26,7 +27,7 @@ fn two_witnesses_are_never_given_one_address() {
     confirm("w5", "--peer LocalHost:2");
     let charter = "charter desk r01 --stations 3 --yes --witnesses w1,w2,w3";
     rig.refuses(&format!("{charter},w5"), &["w2", "w5", "the same address"]);
-    rig.ok(&format!("{charter},w4"));
+    assert!(told(&rig, &format!("{charter},w4")).contains("an odd number of stations"));
     let swap = "order swap --charter desk/r01.toml --in desk/confirmed/w5.toml --authority authority.key order";
     rig.refuses(&format!("{swap} --out w1"), &["w2", "w5", "the same address"]);
     rig.ok(&format!("{swap} --out w2"));

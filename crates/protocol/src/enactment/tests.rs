@@ -362,6 +362,14 @@ fn o2_a_step_lapses_at_its_own_expiry_and_those_after_it_wait_for_a_record() {
 }
 
 #[test]
+fn o2_a_list_is_adopted_while_any_of_its_steps_is_unexpired() {
+    let reach = Reach::founded(4);
+    let mut list = List { expires_ms: 0, ..list(&reach, [tolerate(1)]) };
+    list.steps[0].conditions.expires_ms = Some(u64::MAX);
+    assert!(approves(&reach.situation(), &Deed::Adoption(signed(&reach, list))));
+}
+
+#[test]
 fn o1_conditions_without_an_expiry_keep_the_bytes_that_earlier_releases_signed() {
     let old = Conditions { remain: 4, despite_lacking_history: true, ..Conditions::default() };
     assert_eq!(encode(&old), [0, 0, 4, 1, 0]);

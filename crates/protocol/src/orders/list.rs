@@ -15,8 +15,7 @@ use crate::statement::{Digest, Signed, Statement, encode};
 pub struct List {
     /// Adopting a list cancels what is unfinished of any with a lower number.
     pub number: u64,
-    /// The Unix time from which it is not adopted. That also ends `without`, and each step that has no
-    /// expiry of its own.
+    /// The Unix time that ends `without`, and each step that has no expiry of its own.
     pub expires_ms: u64,
     pub steps: Vec<Step>,
     /// Until its expiry, old shares are erased without these stations' confirmations (O7).
@@ -138,7 +137,7 @@ impl Statement for List {
 impl Signed<List> {
     /// Whether a log whose last list has the number `last` may adopt this one at this time (O2).
     pub fn check_adoption(&self, rosters: &Rosters, last: u64, at_ms: u64) -> Result<(), BadList> {
-        let List { number: given, expires_ms, .. } = self.statement;
+        let (given, expires_ms) = (self.statement.number, self.statement.last_expiry_ms());
         self.statement.check_form()?;
         let signed = self.check(rosters.charter().scope, &rosters.newest().settings.authority);
         signed.map_err(|_| BadList::Signature)?;

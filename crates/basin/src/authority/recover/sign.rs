@@ -125,7 +125,8 @@ impl Terms {
             let wishes = self.wishes(&register, newcomers, number);
             let draft = Draft::new(evidence, finding, wishes).with_context(refused)?;
             check_addresses(Some(&register.newest()), &draft.roster)?;
-            let evictions = draft.evictions(&signer.authority);
+            let present = keys.iter().find(|it| it.key() == draft.roster.settings.authority);
+            let evictions = present.and_then(|it| draft.evictions(it));
             paragraphs.push(words::draft(&register, &draft));
             paragraphs.extend(words::evictions(&register, evictions.as_ref()));
             let amendment = draft.sign(&keys).with_context(refused)?;
