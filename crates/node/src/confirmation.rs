@@ -1,5 +1,5 @@
 //! How an operator gives a running witness its word: that a clock which has jumped is right (T2), or that
-//! a roster is the newest (C5).
+//! it was not put back from a copy and knows the newest roster (C5, C7).
 //!
 //! The word is a file in a reach's data directory, which the reach removes as it acts on it.
 //! So only somebody who may write there can give it, and nobody over the network.
@@ -14,8 +14,10 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use basin_protocol::Event;
+use basin_protocol::recovery::mark;
 use basin_reading::ReachId;
 
+use crate::store::MarkFile;
 use crate::{Charters, WitnessConfig, files, keys};
 
 /// A running witness looks so often, at turns that it has anyway.
@@ -59,22 +61,42 @@ fn take(word: &Path) -> Option<String> {
 
 /// Tells a witness that runs on this machine that its clock is right.
 pub fn confirm_clock(witness: &WitnessConfig) -> Result<()> {
-    give(witness, rosters_given(witness)?.into_keys(), CLOCK, "")
+    give(witness, CLOCK, rosters_given(witness)?.into_keys().map(|reach| (reach, "")))
 }
 
-/// Tells a witness that runs on this machine that the roster of this number is the reach's newest.
-pub fn vouch(witness: &WitnessConfig, reach: ReachId, roster: u64) -> Result<()> {
-    let name = &witness.name;
-    let given = rosters_given(witness)?.remove(&reach);
-    let given = given.with_context(|| format!("{name} does not serve {reach}"))?;
-    let newest =
-        given.max(keys::load_rosters(&keys::pin_path(&witness.identity, reach)).len() as u64);
-    ensure!(
-        newest == roster,
-        "the newest roster of {reach} that {name} knows is {newest}, not {roster}. If it lacks \
-         some, put the authority's file of rosters beside its charter, and restart it"
-    );
-    give(witness, [reach].into_iter(), ROSTER, &roster.to_string())
+/// Tells a witness that runs on this machine that it was not put back from a copy, in this reach or in
+/// all of its own. Where it has lost its mark, it must also be told the number of the newest roster.
+///
+/// Returns the reaches in which it has taken the word, and those for which that number is lacking.
+pub fn vouch(
+    witness: &WitnessConfig,
+    reach: Option<ReachId>,
+    roster: Option<u64>,
+) -> Result<[Vec<ReachId>; 2]> {
+    let (name, mut given) = (&witness.name, rosters_given(witness)?);
+    if let Some(reach) = reach {
+        given.retain(|it, _| *it == reach);
+        ensure!(!given.is_empty(), "{name} does not serve {reach}");
+    }
+    let (mut words, mut unmarked) = (BTreeMap::new(), Vec::new());
+    for (reach, given) in given {
+        let pin = keys::pin_path(&witness.identity, reach);
+        let newest = given.max(keys::load_rosters(&pin).len() as u64);
+        if let Some(roster) = roster {
+            ensure!(
+                newest == roster,
+                "the newest roster of {reach} that {name} knows is {newest}, not {roster}. If it \
+                 lacks some, put the authority's file of rosters beside its charter, and restart it"
+            );
+        }
+        let (_, copy) = MarkFile::open(&keys::mark_path(&pin));
+        match roster.is_some() || copy.is_some_and(|it| mark::knows_its_rosters(&it)) {
+            true => _ = words.insert(reach, newest.to_string()),
+            false => unmarked.push(reach),
+        }
+    }
+    give(witness, ROSTER, words.iter().map(|(reach, text)| (*reach, text.as_str())))?;
+    Ok([words.into_keys().collect(), unmarked])
 }
 
 /// The witness's reaches, each with the number of the newest roster beside its charter.
@@ -84,13 +106,12 @@ fn rosters_given(witness: &WitnessConfig) -> Result<BTreeMap<ReachId, u64>> {
 }
 
 /// Waits until each of these reaches has heard the word.
-fn give(
+fn give<'a>(
     witness: &WitnessConfig,
-    reaches: impl Iterator<Item = ReachId>,
     name: &str,
-    text: &str,
+    texts: impl Iterator<Item = (ReachId, &'a str)>,
 ) -> Result<()> {
-    let write = |reach: ReachId| {
+    let write = |(reach, text): (ReachId, &str)| {
         let word = witness.data_dir.join(reach.to_string()).join(name);
         // The witness must be able to read it, whatever root's umask is.
         let open_up =
@@ -111,7 +132,7 @@ fn give(
     };
     let charters = Charters::sound(&witness.charters)?;
     let period_ms = charters.iter().map(|it| it.schedule().period_ms).max().unwrap_or(0);
-    let words: Vec<_> = reaches.map(write).collect::<Result<_>>()?;
+    let words: Vec<_> = texts.map(write).collect::<Result<_>>()?;
     let deadline = Instant::now() + Duration::from_millis(period_ms) + PATIENCE;
     while words.iter().any(|word| word.exists()) && Instant::now() < deadline {
         thread::sleep(PAUSE);

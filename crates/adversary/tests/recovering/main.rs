@@ -134,8 +134,8 @@ fn o14_a_reach_is_recovered_twice_and_a_station_that_slept_through_one_follows()
 }
 
 #[test]
-fn o12_one_of_five_is_dropped_and_three_of_seven_are_replaced() {
-    for (witnesses, replaced, seats) in [(5, 1, 4), (7, 3, 7)] {
+fn o12_a_seat_is_dropped_only_if_the_reach_then_bears_as_many_liars() {
+    for (witnesses, replaced, seats) in [(5, 1, 5), (6, 2, 5), (7, 3, 7)] {
         let mut world = World::signing(Plan::of(STATIONS, witnesses));
         let lost = world.ids(Role::Witness)[..witnesses / 2].to_vec();
         lost.iter().for_each(|&id| world.switch_off(id));
@@ -165,4 +165,13 @@ fn o12_nothing_is_signed_without_enough_stations_and_witnesses() {
     world.run_epochs(4);
     let evidence = world.collect_evidence();
     assert!(refusal(&mut world, &evidence, &[]).unwrap().contains("only 3 stations"));
+}
+
+#[test]
+fn o12_a_recovery_of_five_witnesses_keeps_three_of_them() {
+    let mut world = World::signing(Plan::of(STATIONS, 5));
+    world.run_epochs(3);
+    let evidence = world.collect_evidence();
+    let three = [7, 8, 9].map(|id| (id, Some(world.add_node(Role::Witness))));
+    assert!(world.sign_recovery(&evidence, &three).is_err_and(|it| it.contains("needs 3 of them")));
 }

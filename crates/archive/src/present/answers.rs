@@ -97,8 +97,10 @@ impl Answers {
         counted.sort_by_key(|it| it.clock_ms);
         let time_ms = counted[(counted.len() - 1) / 2].clock_ms;
         // Two fast clocks are the middle of three, but not of four. Streams would follow them.
-        let is_time_agreed =
-            time_ms - counted[0].clock_ms <= CLOCKS_AGREE_MS && !archive.doubts_the_time(time_ms);
+        // Two slow ones are the middle of four, so the agreement must reach past all that may lie.
+        let beyond_liars_ms = time_ms.max(counted[quorum.max_lying()].clock_ms);
+        let is_time_agreed = beyond_liars_ms - counted[0].clock_ms <= CLOCKS_AGREE_MS
+            && !archive.doubts_the_time(time_ms);
         let is_next_open = first_open <= schedule.epoch_at(time_ms).saturating_add(1);
         let is_complete =
             (is_time_agreed && is_next_open) || counted.len() == roster.witnesses.len();

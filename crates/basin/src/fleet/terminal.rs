@@ -13,6 +13,7 @@ pub fn text(views: &[ReachView], in_detail: bool) -> String {
     let mut parts = vec![table(header, views.iter().map(reach_row).collect())];
     parts.push(words::witness_faults(views).join("\n"));
     parts.extend(views.iter().map(faults));
+    parts.extend(words::advice_on_witnesses(views));
     for view in views.iter().filter(|_| in_detail) {
         let header = ["STATION", "STATE", "DISK FREE*", "DATA*", "A MONTH*", "VERSION*"];
         parts.push(table(header, view.stations.iter().map(station_row).collect()));

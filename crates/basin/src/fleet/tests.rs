@@ -85,6 +85,15 @@ fn a_warning_that_names_a_dead_witness_is_shown_if_it_says_more_than_that() {
 }
 
 #[test]
+fn a_fifth_witness_is_suggested_to_a_reach_with_four() {
+    let mut views = [agreed(report(0))];
+    assert!(terminal::text(&views, false).contains("Add a fifth witness to r01."));
+    assert_eq!(views[0].condition(), "good");
+    views[0].witnesses.extend(agreed(report(0)).witnesses.pop());
+    assert!(!terminal::text(&views, false).contains("fifth"));
+}
+
+#[test]
 fn one_lying_or_dead_witness_changes_nothing_but_its_own_line() {
     let blackens = HealthReport {
         signed: None,

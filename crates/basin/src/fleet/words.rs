@@ -133,6 +133,19 @@ fn why_not_signing(view: &ReachView, has_key: bool) -> String {
     }
 }
 
+/// It is no note, since a reach with four witnesses keeps its promises and needs no work.
+pub fn advice_on_witnesses(views: &[ReachView]) -> Option<String> {
+    let of_four = views.iter().filter(|it| it.witnesses.len() == 4);
+    let reaches = Vec::from_iter(of_four.map(|it| &it.reach));
+    (!reaches.is_empty()).then(|| {
+        format!(
+            "Add a fifth witness to {}. Five bear two that lie or are restored, and keep pages and \
+             swaps going after a restart while one is down. See docs/runbooks/add-witnesses.md.",
+            list(&reaches)
+        )
+    })
+}
+
 pub fn apart(SpreadView { mm, tolerance_mm, lowest, highest, .. }: &SpreadView) -> String {
     let tolerance_mm = tolerance_mm.unwrap_or_default();
     format!(

@@ -54,6 +54,11 @@ pub fn is_mark(bytes: &[u8]) -> bool {
     Found::decode(bytes).is_some()
 }
 
+/// Whether the witness that has this copy of its mark knows that it has forgotten no roster.
+pub fn knows_its_rosters(bytes: &[u8]) -> bool {
+    matches!(Found::decode(bytes), Some(Found::Present(Mark { standing: Standing::Marked, .. })))
+}
+
 impl Mark {
     /// The newest of the disk's marks and the copy, with what the start shows to be lost. Also returns
     /// whether the copy itself is lost.

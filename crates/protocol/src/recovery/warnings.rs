@@ -49,7 +49,8 @@ impl Recovery {
             ),
             _ => format!(
                 "this witness may need `basin vouch`: since its start it votes on no page or swap{why}. If it \
-                 was not put back from a copy, run `basin vouch CONFIG --reach {} --roster {}` there",
+                 was not put back from a copy, run `basin vouch CONFIG --reach {} --roster {}` there, or without \
+                 the options for all its reaches",
                 roster.reach, roster.generation
             ),
         })

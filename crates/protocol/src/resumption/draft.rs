@@ -87,6 +87,7 @@ impl Draft {
         let from_epoch =
             dates.fold(finding.epoch.max(previous.from_epoch), u64::max).saturating_add(1);
         let roster = Change::Recover(Box::new(recovery.clone())).apply(previous, from_epoch)?;
+        recovery.check_draft(previous).map_err(BadRoster::from)?;
         check_workable(previous, &roster)?;
         Ok(Self { finding, roster, entries, recovery, takes_a_page_back })
     }

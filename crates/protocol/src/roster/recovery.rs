@@ -91,26 +91,41 @@ impl Recovery {
         let common = previous.generation.checked_sub(self.branch.len() as u64);
         let fits = self.branch.len() <= Self::MAX_BRANCH && u32::try_from(self.number).is_ok();
         let common = common.filter(|_| fits).ok_or(BadRecovery::Form)?;
-        // A new quorum must leave out no more witnesses than an old one, and bear as many liars.
+        // Earlier releases signed recoveries by these limits. The signer now keeps to `check_draft`.
         let (given, most) = (self.witnesses.len(), previous.witnesses.len());
-        let least = Self::fewest_seats(previous);
+        let least = 3 * previous.witness_quorum().max_faulty() + 1;
         if !(least..=most).contains(&given) {
             return Err(BadRecovery::Size { given, least, most });
         }
-        let stays = |it: &&Arc<Member>| self.countersigners().any(|new| new.key == it.key);
-        let kept = previous.witnesses.iter().filter(stays).count();
-        let needed = WitnessQuorum::of(most).former().one_working();
-        if kept < needed {
-            return Err(BadRecovery::TooFewKept { kept, needed });
-        }
-        let (present, needed) =
-            (self.countersigners().count(), WitnessQuorum::of(given).former().settling());
-        if present < needed {
-            return Err(BadRecovery::NoQuorum { present, needed });
-        }
+        let [old, new] = [most, given].map(|it| WitnessQuorum::of(it).former());
+        self.check_counts(previous, old.one_working(), new.settling())?;
         next.witnesses = self.witnesses.iter().cloned().map(Arc::new).collect();
         next.settings.delta_ms = self.delta_ms;
         next.annex.recovered = Some(Recovered { number: self.number, common });
+        Ok(())
+    }
+
+    /// An honest witness of `previous` must be among those that countersign, and they must make a quorum.
+    pub fn check_draft(&self, previous: &Roster) -> Result<(), BadRecovery> {
+        let quorum = WitnessQuorum::of(self.witnesses.len()).settling();
+        self.check_counts(previous, previous.witness_quorum().one_honest(), quorum)
+    }
+
+    fn check_counts(
+        &self,
+        previous: &Roster,
+        needed: usize,
+        quorum: usize,
+    ) -> Result<(), BadRecovery> {
+        let stays = |it: &&Arc<Member>| self.countersigners().any(|new| new.key == it.key);
+        let kept = previous.witnesses.iter().filter(stays).count();
+        if kept < needed {
+            return Err(BadRecovery::TooFewKept { kept, needed });
+        }
+        let present = self.countersigners().count();
+        if present < quorum {
+            return Err(BadRecovery::NoQuorum { present, needed: quorum });
+        }
         Ok(())
     }
 
@@ -120,7 +135,10 @@ impl Recovery {
 
     /// The fewest seats that bear as many liars as this roster's do.
     pub fn fewest_seats(previous: &Roster) -> usize {
-        3 * previous.witness_quorum().max_faulty() + 1
+        let limits = |it: WitnessQuorum| (it.max_faulty(), it.max_lying());
+        let bears_as_many =
+            |seats: &usize| limits(WitnessQuorum::of(*seats)) == limits(previous.witness_quorum());
+        (1..).find(bears_as_many).expect("the roster's own size does")
     }
 
     /// `roster` is the one that it makes.

@@ -121,6 +121,21 @@ fn r3_a_statement_counts_only_in_its_scope_and_as_its_kind() {
 }
 
 #[test]
+fn o10_four_of_six_witnesses_have_enacted_a_roster_only_by_votes_of_an_earlier_release() {
+    let rosters = rosters(4, 6);
+    let six = rosters.charter();
+    let is_taken = |scope, voters| {
+        let mut amendment = enact(six, 9, swap(0, 9), &authority(), []).unwrap();
+        let next = amendment.change.apply(six, 9).unwrap();
+        let Basis::Enacted(_, seal) = &mut amendment.basis else { panic!("it is not enacted") };
+        seal.votes = fixture::signatures(&seal.vote(&next), scope, witness, 0..voters);
+        rosters.clone().add(&amendment, 0).is_ok()
+    };
+    assert_eq!([3, 4].map(|voters| is_taken(six.scope, voters)), [false, true]);
+    assert_eq!([4, 5].map(|voters| is_taken(six.vote_scope(), voters)), [false, true]);
+}
+
+#[test]
 fn o10_any_quorum_proves_the_same_roster() {
     let mut rosters = rosters(4, 4);
     let [first, second] = [[0, 1, 2], [1, 2, 3]].map(|voters| {
