@@ -13,7 +13,7 @@ alerting:
 scrape_configs:
   - job_name: basin-witness
     static_configs:
-      - targets: ["w1.example.org:7000", "w2.example.org:7000", "w3.example.org:7000", "w4.example.org:7000"]
+      - targets: ["w1.example.org:7000", "w2.example.org:7000", "w3.example.org:7000", "w4.example.org:7000", "w5.example.org:7000"]
   - job_name: basin-relay
     static_configs:
       - targets: ["relay1.example.org:7000"]
