@@ -15,6 +15,7 @@
 //! equation that a dealing satisfies holds for the prime-order parts of its points too. So a sum of
 //! prime order is the very one that those parts, as sound dealings, would have made.
 
+mod commitments;
 mod excerpt;
 
 use std::collections::BTreeMap;
@@ -25,9 +26,10 @@ use rand_core::{CryptoRng, RngCore};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+pub use self::commitments::SignedCommitments;
 pub use self::excerpt::{Excerpt, Receipt};
 use crate::encryption::{Ciphertext, Disclosure, Knowledge, Role, Route};
-use crate::group::{self, PointBytes};
+use crate::group;
 use crate::{DecryptionKey, EncryptionKey, Error, Holder, Recipient, Share, Sharing};
 
 /// What everybody in one ceremony agrees on before it starts.
@@ -44,8 +46,7 @@ pub struct Terms {
 /// One dealer's commitments and encrypted pieces, as they travel: not yet checked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Dealing {
-    commitments: Vec<PointBytes>,
-    knowledge: Knowledge,
+    commitments: SignedCommitments,
     key: EncryptionKey,
     pieces: BTreeMap<Holder, Ciphertext>,
 }
@@ -91,34 +92,41 @@ impl Dealing {
             let key = route.key(&secret_key.agree(recipient.point()));
             (recipient.holder(), Ciphertext::seal(&key, &piece))
         };
-        let statement = terms.statement(Role::DealtSecret, dealer);
+        let points = Vec::from_iter(polynomial.iter().map(commit));
+        let statement = commitments::statement(terms, dealer, &points);
+        let knowledge = Knowledge::prove(&polynomial[0], &statement, rng);
         Self {
-            commitments: polynomial.iter().map(commit).collect(),
-            knowledge: Knowledge::prove(&polynomial[0], &statement, rng),
+            commitments: SignedCommitments { points, knowledge },
             key,
             pieces: recipients.iter().map(encrypt).collect(),
         }
     }
 
     pub fn check(&self, terms: &Terms, dealer: Holder) -> Result<CheckedDealing, Error> {
-        let dealing = self.screen(terms, dealer)?;
-        if dealing.is_of_prime_order() { Ok(dealing) } else { Err(Error::Point) }
+        let dealing = self.unpack(terms, dealer)?;
+        if dealing.is_of_prime_order() { self.if_proved(terms, dealing) } else { Err(Error::Point) }
     }
 
     /// All of [`check`](Self::check) but [`CheckedDealing::is_of_prime_order`].
     pub fn screen(&self, terms: &Terms, dealer: Holder) -> Result<CheckedDealing, Error> {
-        if self.commitments.len() != terms.threshold || self.pieces.len() > terms.holders {
+        self.if_proved(terms, self.unpack(terms, dealer)?)
+    }
+
+    /// A dealing that was saved up to data format 9 has a proof that covers no commitment.
+    fn if_proved(&self, terms: &Terms, dealing: CheckedDealing) -> Result<CheckedDealing, Error> {
+        let covers = |points| {
+            let statement = commitments::statement(terms, dealing.dealer, points);
+            self.commitments.knowledge.check(dealing.commitments[0], &statement)
+        };
+        covers(&self.commitments.points).or_else(|_| covers(&[]))?;
+        Ok(dealing)
+    }
+
+    fn unpack(&self, terms: &Terms, dealer: Holder) -> Result<CheckedDealing, Error> {
+        if self.pieces.len() > terms.holders {
             return Err(Error::Shape);
         }
-        let commitments = self.commitments.iter().map(group::large_order_point);
-        let commitments: Vec<_> = commitments.collect::<Option<_>>().ok_or(Error::Point)?;
-        let &secret = commitments.first().ok_or(Error::Shape)?;
-        if let Some(previous) = &terms.previous
-            && previous.public_share(dealer)? != secret
-        {
-            return Err(Error::Secret);
-        }
-        self.knowledge.check(secret, &terms.statement(Role::DealtSecret, dealer))?;
+        let commitments = self.commitments.screen(terms, dealer)?;
         let key = self.key.check_for(&terms.statement(Role::DealerKey, dealer))?;
         let pieces = self.pieces.clone();
         Ok(CheckedDealing { ceremony: terms.ceremony, dealer, commitments, key, pieces })
@@ -182,11 +190,14 @@ impl Terms {
 
     /// The sharing that these dealings make together. [`Error::Point`] unless it is of prime order.
     pub fn combine(&self, dealings: &[&CheckedDealing]) -> Result<Sharing, Error> {
-        let by_dealer: BTreeMap<_, _> = dealings.iter().map(|it| (it.dealer, *it)).collect();
+        self.add_up(dealings.iter().map(|it| (it.dealer, &it.commitments[..])).collect())
+    }
+
+    fn add_up(&self, by_dealer: BTreeMap<Holder, &[EdwardsPoint]>) -> Result<Sharing, Error> {
         let weights = self.weights(by_dealer.keys())?;
         let mut points = Vec::with_capacity(self.threshold);
         for degree in 0..self.threshold {
-            let terms = by_dealer.values().map(|it| it.commitments.get(degree).copied());
+            let terms = by_dealer.values().map(|it| it.get(degree).copied());
             points
                 .push(EdwardsPoint::optional_multiscalar_mul(&weights, terms).ok_or(Error::Shape)?);
         }

@@ -16,7 +16,9 @@ mod session;
 mod sharing;
 mod signing;
 
-pub use dealing::{CheckedDealing, Complaint, Dealing, Excerpt, Piece, Receipt, Terms};
+pub use dealing::{
+    CheckedDealing, Complaint, Dealing, Excerpt, Piece, Receipt, SignedCommitments, Terms,
+};
 pub use encryption::{DecryptionKey, EncryptionKey, Recipient};
 pub use half_aggregate::{Claim, HalfAggregate, KeyPoints};
 pub use nonce::{Commitment, DecodedCommitment, Nonce, NonceName};

@@ -153,3 +153,29 @@ fn a_share_comes_back_from_enough_genuine_parts_and_its_holders_key() {
     assert_eq!(join(&Splitting { sealing_key: &[3; 32], ..splitting }, &all), None);
     assert_eq!(join(&Splitting { name: [3; 32], ..splitting }, &all), None);
 }
+
+/// A forger puts other commitments under the first dealer's signature, or other pieces or another sharing
+/// beside the real commitments.
+#[test]
+fn pieces_make_a_share_only_if_they_fit_commitments_that_their_dealers_have_signed() {
+    let (previous, shares) = make_key(THRESHOLD, 7, &mut ChaCha20Rng::seed_from_u64(1)).unwrap();
+    let mut table = Table::new(Some(previous));
+    let mut deal = |dealer: Holder| table.deal(dealer, Some(&shares[usize::from(dealer)]));
+    let (dealings, other) = ([0, 1, 2, 3].map(&mut deal), deal(0));
+    let (terms, key) = (&table.terms, &table.keys[5]);
+    let share_by = |dealings: &[Dealing; 4], signed: &[Dealing; 4], given: &[Dealing; 4]| {
+        let check = |(dealer, it): (Holder, &Dealing)| it.check(terms, dealer).unwrap();
+        let sum = Vec::from_iter((0..).zip(dealings).map(check));
+        let sharing = terms.combine(&Vec::from_iter(&sum)).unwrap();
+        let pieces = Vec::from_iter((0..).zip(given).map(|it| check(it).open(key, 5).unwrap()));
+        let signed = (0..).zip(signed.iter().map(|it| it.commitments().clone())).collect();
+        terms.combine_signed((&sharing, 5), &signed, &Vec::from_iter((0..).zip(&pieces))).err()
+    };
+    let with_first = |first| [first, dealings[1].clone(), dealings[2].clone(), dealings[3].clone()];
+    let forged = with_first(edited(&dealings[0], 0, &bytes(&other)[..KEY_AT - 64]));
+    let others = with_first(other);
+    assert_eq!(share_by(&dealings, &dealings, &dealings), None);
+    assert_eq!(share_by(&others, &forged, &others), Some(Error::Proof));
+    assert_eq!(share_by(&others, &dealings, &others), Some(Error::Share));
+    assert_eq!(share_by(&others, &dealings, &dealings), Some(Error::Share));
+}

@@ -19,13 +19,22 @@ fn b3_a_station_sends_its_dealing_once_and_is_sent_none_and_no_plan_twice() {
         let letters = world.tap(|letter, message| {
             let is_a_dealing = match message {
                 Message::Log(log::Message::Post(post)) => matches!(*post, Post::Dealing(_)),
+                Message::Excerpts(it) if !it.commitments.is_empty() => return None,
                 Message::Log(_) | Message::Excerpts(_) | Message::Receipts(_) => false,
                 _ => return None,
             };
             Some(([letter.from, letter.to], letter.bytes.len(), is_a_dealing))
         });
+        // K5: a station is sent these once, and only if a witness does not call the result sound.
+        let commitments = world.tap(|letter, message| {
+            matches!(message, Message::Excerpts(it) if !it.commitments.is_empty())
+                .then_some((letter.to, letter.bytes.len()))
+        });
         force_a_sharing(&mut world);
         world.run_epochs(3);
+        let sent = commitments.take();
+        assert_eq!(sent.len(), if has_a_silent_witness { 30 } else { 0 });
+        assert!(sent.iter().all(|(_, bytes)| *bytes < 9_300), "{sent:?}");
         for station in world.ids(Role::Station) {
             let letters = letters.borrow();
             let own = || letters.iter().filter(|it| it.0.contains(&station));
@@ -64,7 +73,11 @@ fn k3_the_excerpts_of_another_dealing_acknowledge_nothing_and_cost_no_share() {
     let [sound, bad] =
         [false, true].map(|cheats| deal(&world, (0, &world.node(0).disk), &plan, 1, |_| cheats));
     for (seat, excerpt) in sound.statement.dealing.excerpts(&sound.statement.ceremony, 0) {
-        let message = Message::Excerpts(Excerpts { plan: plan.slot, excerpts: vec![excerpt] });
+        let message = Message::Excerpts(Excerpts {
+            plan: plan.slot,
+            excerpts: vec![excerpt],
+            ..Excerpts::default()
+        });
         world.inject(LYING_WITNESS, NodeId::from(seat), message.encode());
     }
     let are_deceived = |_: &World| (1..30).all(|id| receipts.borrow().contains(&id));

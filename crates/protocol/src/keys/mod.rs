@@ -30,7 +30,9 @@ mod tests;
 mod vault;
 mod wipes;
 
-use basin_threshold::{Excerpt, Receipt};
+use std::collections::BTreeMap;
+
+use basin_threshold::{Excerpt, Receipt, SignedCommitments};
 use serde::{Deserialize, Serialize};
 
 pub use self::carrier::Carrier;
@@ -41,7 +43,8 @@ pub use self::renewal::is_outdated;
 pub use self::repair::{Batch, Repair, Repairer, help};
 pub use self::vault::{HeldShare, Vault};
 pub use self::wipes::Wipes;
-use crate::seats::Seats;
+use crate::roster::EntryId;
+use crate::seats::{Seat, Seats};
 use crate::statement::Digest;
 
 /// K3: the sender's pieces of these dealings are good. It goes straight to each witness, and is
@@ -54,15 +57,19 @@ pub struct Acknowledgement {
 }
 
 /// After the founding, a station is sent only its own piece of each dealing (K3).
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Excerpts {
     /// The plan's slot.
     pub plan: u64,
     pub excerpts: Vec<Excerpt>,
+    /// K5: the plan's result, once the witness has found that its dealings add up to its sharing.
+    pub sound: Option<EntryId>,
+    /// K5: those of the result's dealers, if the station has asked for them.
+    pub commitments: BTreeMap<Seat, SignedCommitments>,
 }
 
 /// A station's answer to [`Excerpts`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipts {
     /// The plan's slot.
     pub plan: u64,
@@ -70,4 +77,6 @@ pub struct Receipts {
     pub good: Vec<Receipt>,
     /// The dealers whose excerpts from this witness were bad. It needs their dealings to complain.
     pub doubted: Seats,
+    /// K5: some witness has not said that the result is sound, so the station will check that itself.
+    pub wants_commitments: bool,
 }

@@ -15,6 +15,7 @@ use crate::orders::List;
 use crate::roster::{Change, Keep, MAX_STATIONS, MAX_WITNESSES, Waiver};
 use crate::seats::Seats;
 use crate::statement::{Signed, Statement, encode};
+use crate::view::Knowledge;
 use crate::wire::Message;
 
 fn plan(reach: &Reach) -> Plan {
@@ -221,7 +222,8 @@ fn with_key(sharing: &Sharing, key: [u8; 32]) -> Sharing {
 }
 
 /// How many stations take a share that the witnesses have made up, knowing only the public key.
-fn takers_of_made_up_shares(threshold: usize, holders: usize) -> usize {
+/// So many of the four say that the result is sound, and show the commitments that they have made.
+fn takers_of_made_up_shares(threshold: usize, holders: usize, liars: u8) -> usize {
     let ((mut reach, plan), rng) = (stale(), &mut entropy(7));
     reach.settle(Deed::Plan(plan.clone()));
     reach.run((0..5).chain(0..5));
@@ -230,35 +232,45 @@ fn takers_of_made_up_shares(threshold: usize, holders: usize) -> usize {
     let recipients = plan.recipients(reach.known.rosters.charter()).unwrap();
     let terms =
         Terms { threshold, holders, previous: Some(source), ..plan.terms(&reach.known.rosters) };
-    let mut dealings = Vec::new();
+    let (mut dealings, mut word) =
+        (Vec::new(), Excerpts { plan: plan.slot, ..Excerpts::default() });
     for &dealer in result.dealings.keys() {
         let share = known.get(usize::from(dealer));
         let dealing = Dealing::new(&terms, dealer, share, &recipients, rng);
         for (seat, excerpt) in dealing.excerpts(&terms.ceremony, dealer) {
-            let given = Excerpts { plan: plan.slot, excerpts: vec![excerpt] };
+            let given =
+                Excerpts { plan: plan.slot, excerpts: vec![excerpt], ..Excerpts::default() };
             reach.holders[usize::from(seat)].on_excerpts(witness(0).key(), given).unwrap();
         }
+        word.commitments.insert(dealer, dealing.commitments().clone());
         dealings.push(dealing.check(&terms, dealer).unwrap());
     }
     let made_up = terms.combine(&Vec::from_iter(&dealings)).unwrap();
     result.sharing = with_key(&made_up, result.sharing.group_key());
     reach.settle(Deed::Result(result));
-    reach.run(0..5);
+    let (Knowledge { me, rosters, log, .. }, now_ms) = (&reach.known, reach.now_ms);
+    assert_eq!(Carrier::default().step(now_ms, me, rosters, log).excerpts, [], "an honest word");
+    word.sound = log.state().sharings.last().map(|it| it.id);
+    for holder in &mut reach.holders {
+        (0..liars).for_each(|it| holder.on_excerpts(witness(it).key(), word.clone()).unwrap());
+    }
+    for _ in 0..2 {
+        reach.run(0..5);
+        reach.now_ms += PERIOD_MS;
+    }
     (0..5).filter(|seat| shares(&reach, *seat) == 2).count()
 }
 
 /// With a higher threshold all could be given a share. They would confirm it, and erase the real ones.
 #[test]
 fn k5_lying_witnesses_cannot_make_up_shares_for_a_quorum() {
-    assert_eq!(takers_of_made_up_shares(3, 5), 2);
-    assert_eq!([takers_of_made_up_shares(5, 5), takers_of_made_up_shares(6, 6)], [0, 0]);
+    assert_eq!(takers_of_made_up_shares(3, 5, 4), 2);
+    assert_eq!([takers_of_made_up_shares(5, 5, 4), takers_of_made_up_shares(6, 6, 4)], [0, 0]);
 }
 
-/// Excerpts are not signed. Such a sharing never signs, and the older one stays.
 #[test]
-#[should_panic(expected = "made-up shares are taken")]
-fn known_issue_lying_witnesses_cannot_make_up_a_share_for_anybody() {
-    assert_eq!(takers_of_made_up_shares(3, 5), 0, "made-up shares are taken");
+fn k5_three_lying_witnesses_cannot_make_up_a_share_for_anybody() {
+    assert_eq!(takers_of_made_up_shares(3, 5, 3), 0, "made-up shares are taken");
 }
 
 #[test]

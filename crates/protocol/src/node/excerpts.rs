@@ -3,7 +3,7 @@
 use basin_reading::NodeKey;
 
 use super::{Node, Turn};
-use crate::keys::{Excerpts, Receipts};
+use crate::keys::{Carrier, Excerpts, Receipts};
 use crate::log::{self, Place};
 use crate::offence::{Offence, require};
 use crate::view::Knowledge;
@@ -23,6 +23,11 @@ impl Node {
         it: &Receipts,
     ) -> Result<(), Offence> {
         require(self.witness.is_some(), Offence::Malformed)?;
+        if it.wants_commitments {
+            let answer = Carrier::commitments(&self.known.log, it.plan);
+            answer.into_iter().for_each(|it| self.serve(turn, from, &Message::Excerpts(it)));
+            return Ok(());
+        }
         self.carrier.on_receipts(&self.known.rosters, from, it)?;
         let places = it.doubted.iter().map(|dealer| Place::Dealing { plan: it.plan, dealer });
         let doubted = places.flat_map(|place| self.known.log.at(place)).map(|(name, _)| *name);

@@ -30,7 +30,7 @@ impl Dealing {
     /// Each holder's excerpt of a dealing that has been checked.
     pub fn excerpts(&self, ceremony: &[u8; 32], dealer: Holder) -> Vec<(Holder, Excerpt)> {
         let commitments =
-            Vec::from_iter(self.commitments.iter().flat_map(group::large_order_point));
+            Vec::from_iter(self.commitments.points.iter().flat_map(group::large_order_point));
         let excerpt = |(&holder, &piece): (&Holder, &Ciphertext)| {
             let (receipt, dealer_key) = (Receipt([0; 16]), self.key.point);
             let blank = Excerpt { dealer, receipt, dealer_key, piece };
