@@ -114,6 +114,34 @@ fn k9_a_rebuild_bears_a_dead_witness() {
 }
 
 #[test]
+fn k9_witnesses_that_have_restarted_beside_a_dead_one_rebuild_once_they_are_vouched_for() {
+    let mut world = flood(6, 5, 0..7);
+    (7..11).for_each(|id| world.restart(id));
+    world.run_epochs(3);
+    (7..11).for_each(|id| world.vouch_for(id));
+    let steps = rebuild(&mut world, 0..6);
+    assert_is_rebuilt(&mut world, steps);
+}
+
+/// Fallen towers look just like a flood. The stations that come back erase their shares and leave.
+#[test]
+fn k9_stations_that_were_wrongly_called_lost_may_come_back_at_any_step() {
+    for steps_before in [1, 3, 4] {
+        let mut world = flood(6, 4, 0..4);
+        let steps = rebuild(&mut world, 0..4);
+        hand_in(&mut world, steps);
+        assert!(world.run_until(2 * MINUTE_MS, |it| it.generation() == steps_before));
+        (0..4).for_each(|id| world.start(id));
+        assert!(signs_within(&mut world, MINUTE_MS), "{steps_before}");
+        assert!(world.run_until(2 * MINUTE_MS, has_one_sharing_of_the_newest_roster));
+        assert!(
+            (0..world.epoch() - world.first_epoch().unwrap())
+                .all(|ago| world.readings(world.epoch() - ago).len() <= 1)
+        );
+    }
+}
+
+#[test]
 fn k9_a_rebuild_bears_the_allowed_liars_and_a_lying_witness() {
     for strategy in [Strategy::Silent, Strategy::BadDealer, Strategy::Plead, Strategy::Equivocate] {
         let mut world = flood(6, 5, 0..4);
