@@ -25,4 +25,6 @@ The witnesses give this heir the seat's parts, and it deals the share in the nex
 - The first version waited for silence only while the order opened an unerased sharing. In the simulator, one rebuilt seat led to an erasure, and the next step then replaced a living station as an ordinary swap. Every rebuild step now waits for silence.
 - A roster's proof names its step but is checked against the roster's hash. An operator who tries an ordinary swap and then a rebuild signs two steps for one roster, and a liar could show either. So the roster's text has the hash of the bequest.
 
+**On real processes,** with 30 stations, five witnesses and a period of 5 s, on a crowded machine and in a debug build, `send` took 186 s for 15 lost stations and 330 s for all 30. Each ran once, and ended with a reading under the first key.
+
 **The price.** The authority's key and three witnesses' disks are the group key, with no trace. Lost disks count as stolen for ever. A bequest takes about 70 bytes for each sharing, and a record 2 more bytes.

@@ -49,7 +49,7 @@ fn signs_within(world: &mut World, limit_ms: u64) -> bool {
 }
 
 #[track_caller]
-fn assert_is_rebuilt(world: &mut World, steps: Vec<Step>) {
+fn assert_signs_again(world: &mut World, steps: Vec<Step>) {
     let count = steps.len() as u64;
     hand_in(world, steps);
     see_through(world, MINUTE_MS + count * 15_000);
@@ -57,11 +57,20 @@ fn assert_is_rebuilt(world: &mut World, steps: Vec<Step>) {
     assert_eq!(world.history.keys.len(), 1, "a second key was made");
 }
 
+/// The judge knows no calibration. It also wants an outcome for each epoch of the blackout, and those stay
+/// undecided if the witnesses have restarted. Such scenes use [`assert_signs_again`] alone.
+#[track_caller]
+fn assert_is_rebuilt(world: &mut World, steps: Vec<Step>) {
+    assert_signs_again(world, steps);
+    world.run_epochs(3);
+    world.assert_promises_kept();
+}
+
 fn rebuilds_a_full_reach(lost: usize) {
     let mut world = flood(30, 5, 0..lost);
     assert!(!signs_within(&mut world, 15_000) && world.warns(30, FEW_SHARES));
     let steps = rebuild(&mut world, 0..lost);
-    assert_is_rebuilt(&mut world, steps);
+    assert_signs_again(&mut world, steps);
     assert!(world.run_until(MINUTE_MS, has_one_sharing_of_the_newest_roster));
     assert!(!world.warns(30, FEW_SHARES));
 }
@@ -99,7 +108,7 @@ fn k9_a_rebuild_needs_no_station_though_every_witness_has_rebooted() {
         world.restart_on(id, disk);
     }
     let steps = rebuild(&mut world, 0..6);
-    assert_is_rebuilt(&mut world, steps);
+    assert_signs_again(&mut world, steps);
     assert!(world.run_until(MINUTE_MS, has_one_sharing_of_the_newest_roster));
 }
 
@@ -120,7 +129,7 @@ fn k9_witnesses_that_have_restarted_beside_a_dead_one_rebuild_once_they_are_vouc
     world.run_epochs(3);
     (7..11).for_each(|id| world.vouch_for(id));
     let steps = rebuild(&mut world, 0..6);
-    assert_is_rebuilt(&mut world, steps);
+    assert_signs_again(&mut world, steps);
 }
 
 /// Fallen towers look just like a flood. The stations that come back erase their shares and leave.
@@ -180,7 +189,7 @@ fn k9_a_calibrated_reach_is_rebuilt_on_its_datum() {
         let Change::SwapCalibrated { gauge, .. } = &mut step.change else { unreachable!() };
         **gauge = Gauge { datum: datum.clone(), table: table.clone(), position: None };
     }
-    assert_is_rebuilt(&mut world, steps);
+    assert_signs_again(&mut world, steps);
     assert!(world.level_mm(world.epoch()) > Some(100_000));
 }
 
