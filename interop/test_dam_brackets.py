@@ -108,7 +108,7 @@ def test_dams_follow_a_flood_in_which_nothing_is_signed(basin: SmallBasin) -> No
 
 
 def views(basin: SmallBasin) -> list[dict]:
-    """The reach as a relay's status, `basin status`, `basin fleet` and the Python client show it."""
+    """The reach in a relay's status, `basin status`, `basin fleet` and the Python client."""
     commands = [json.loads(basin.command(it, "--json"))[0] for it in ("status", "fleet")]
     script = """if True:
         import basin_client, json, sys

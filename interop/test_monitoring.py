@@ -46,6 +46,7 @@ def watched(tmp_path_factory):
     """Seven stations, and so a margin of 3. The last test stops the reach."""
     home, prometheus = tmp_path_factory.mktemp("monitoring"), program("prometheus")
     dam, server = (f"127.0.0.1:{free_port()}" for _ in range(2))
+    broker = free_port()
     with small_basin(home, stations=7, witnesses=4) as basin, (home / "dam.log").open("w") as log:
         basin.up()
         (home / "r01.pem").write_bytes(basin.key_pem())
@@ -53,6 +54,7 @@ def watched(tmp_path_factory):
             http = "{dam}"
             evidence_dir = "evidence"
             reaches = [{{ reach = "r01", key_file = "r01.pem", sources = ["{basin.url("")}"] }}]
+            mqtt = {{ host = "127.0.0.1", port = {broker}, client_id = "dam", topic = "dam" }}
         """)
         (home / "prometheus.yml").write_text(prometheus_config(basin, dam))
         options = [f"--config.file={home}/prometheus.yml", f"--storage.tsdb.path={home}/tsdb"]
@@ -62,6 +64,7 @@ def watched(tmp_path_factory):
             return get_json(url)["data"]["result"]
 
         with (
+            running(program("mosquitto"), "-p", str(broker)),
             running(BASIN, "dam", home / "dam.toml", stderr=log),
             running(prometheus, *options, f"--web.listen-address={server}"),
         ):
@@ -71,6 +74,7 @@ def watched(tmp_path_factory):
 
 
 def test_every_metric_is_well_formed_and_documented_and_every_one_in_use_exists(watched):
+    wait_for("a rate of rise", lambda: watched.query("basin_dam_rise_mm_per_hour"))
     urls = [watched.basin.url("/metrics", name) for name in ("r01-s01", "w1", "relay1")]
     scrapes = [get(url) for url in (*urls, f"http://{watched.dam}/metrics")]
     for scrape in scrapes:
