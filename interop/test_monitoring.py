@@ -37,6 +37,8 @@ def prometheus_config(basin, dam: str) -> str:
     for name in SERVERS:
         config = config.replace(f"{name}.example.org:7000", basin.cluster.processes[name].http)
     config = config.replace("north-dam.example.org:5021", dam).replace('"localhost:9093"', "")
+    # This basin has four witnesses.
+    config = config.replace(', "w5.example.org:7000"', "")
     assert "example.org" not in config
     return config.replace("/usr/share/basin/alerts.yml", str(ALERTS)).replace("15s", "1s")
 
@@ -126,7 +128,9 @@ def test_a_dam_tells_when_its_reach_stops(watched):
     for number in range(1, 5):
         watched.basin.kill(f"r01-s0{number}")
     wait_for("503", lambda: status_of(health) == 503)
-    wait_for("the line", lambda: re.search('WARN.*quality="missed" was="good"', log.read_text()))
+    # If a tick falls among the deaths, that epoch has a bracket and no reading.
+    line = re.compile('WARN.*quality="missed" was="(good|bracketed)"')
+    wait_for("the line", lambda: line.search(log.read_text()))
     wait_for("the alert", lambda: watched.query('ALERTS{alertname="BasinDamLevelNotGood"}'))
     watched.basin.kill("relay1")
     wait_for("no source", lambda: watched.query("basin_dam_sources_up == 0"))

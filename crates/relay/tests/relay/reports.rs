@@ -150,7 +150,7 @@ async fn a_restart_repeats_no_warning_though_its_readings_bound_has_changed() {
     rig.config.residents = Some(example.into());
     rig.start(0..1);
     let (relay, epoch) = (rig.relay(), rig.first_epoch);
-    rig.witnesses[0].archive.publish_reports(epoch, &doubtful(&rig, epoch));
+    rig.witnesses[0].archive.publish_reports(epoch, &reports(&rig, epoch, 1..=27, 6490));
     until_holding(&relay, epoch, 27).await;
     rig.witnesses[0].record(&[rig.group.reading_of(epoch, 6500)]);
     let saved = || std::fs::read_to_string(rig.config.pin_dir.join("alerts-r07.json"));
