@@ -124,6 +124,31 @@ def test_only_a_genuine_page_ends_the_wait(
     assert first(1, connect(relay).stream(after=1)) == owed
 
 
+def undecided_proof(signers: int) -> str:
+    """So many witnesses' precommits on epoch 2, in round 8 under roster 1."""
+    ballot, value = bytes([2, 2, 8, 1]), b"\x0fbasin digest v2\x10undecided epochs"
+    vote = b"basin statement v2\n\x0ewitness's vote" + hashlib.sha256().digest()
+    vote += b"\1" + ballot + hashlib.sha256(value).digest()
+    votes = [bytes([seat]) + it.secret.sign(vote) for seat, it in enumerate(WITNESSES[:signers])]
+    return base64.b64encode(ballot + bytes([4, signers]) + b"".join(votes)).decode()
+
+
+@pytest.mark.parametrize(("signers", "owed"), [(3, [3]), (2, [2])])
+def test_only_a_quorums_proof_of_undecided_ends_the_wait(
+    connect: Connect, signers: int, owed: list
+) -> None:
+    relay = saying(
+        stream=[reading(3, 1)],
+        epochs=[marked(2, "unknown"), [reading(2, 1)]],
+        pages=[[]],
+        voucher=[witnesses.voucher(SECRET, PERIOD_MS, 1, WITNESSES)],
+        missed=[[]],
+        key=[{"proof": base64.b64encode(bytes(8)).decode()}],
+        undecided=[[undecided_proof(signers)]],
+    )
+    assert first(1, connect(relay).stream(after=1)) == owed
+
+
 def test_a_stream_waits_for_a_relay_that_is_down_while_a_liar_denies(connect: Connect) -> None:
     liar = saying(stream=[reading(3, 1)], epochs=[marked(2, "missed")])
     assert first(2, connect(liar, saying(epochs=["", [reading(2, 1)]])).stream(after=1)) == [2, 3]

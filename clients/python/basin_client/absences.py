@@ -7,7 +7,7 @@ from functools import cached_property
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from .asking import Sources, Unavailable
-from .proofs import Voucher, check_missed, check_page, check_start, check_voucher
+from .proofs import Voucher, check_missed, check_page, check_start, check_undecided, check_voucher
 from .source import Deadline, Source
 
 LAST_EPOCH = 2**63 - 1
@@ -88,12 +88,15 @@ class Absences:
                     self.first_epoch = page.epochs.start
             if not self._is_shown(epoch):
                 voucher = self._voucher_of(source, deadline)
-                leaf = f"proofs/missed?from={epoch}&to={epoch + PROOFS_AT_ONCE - 1}"
-                for proof in source.json(leaf, deadline)[:PROOFS_AT_ONCE]:
+                span = f"from={epoch}&to={epoch + PROOFS_AT_ONCE - 1}"
+                for proof in source.json(f"proofs/missed?{span}", deadline)[:PROOFS_AT_ONCE]:
                     self._missed.update(check_missed(voucher, proof))
                 if not self._is_shown(epoch):
                     proof = source.json("proofs/key", deadline)["proof"]
                     self.first_epoch = max(self.first_epoch, check_start(voucher, self._key, proof))
+                if not self._is_shown(epoch):
+                    for proof in source.json(f"proofs/undecided?{span}", deadline)[:PROOFS_AT_ONCE]:
+                        self._undecided.update(check_undecided(voucher, proof))
 
         with contextlib.suppress(Unavailable):
             self._sources.ask(ask, lambda: self._is_shown(epoch))

@@ -14,7 +14,7 @@ from .reading import Forgery
 
 Json = Mapping[str, Any]
 # As the protocol encodes them.
-MISSED, START, NO_LEVEL, PRECOMMIT, SOME = 0, 6, b"\0", b"\1", b"\1"
+MISSED, UNDECIDED, START, NO_LEVEL, PRECOMMIT, SOME = 0, 4, 6, b"\0", b"\1", b"\1"
 VOTE_BYTES = 65
 
 
@@ -83,14 +83,22 @@ def check_voucher(reach: str, key: Ed25519PublicKey, signed: Json) -> Voucher:
 
 def check_missed(voucher: Voucher, proof: str) -> range:
     """The epochs that a quorum of that roster's witnesses has settled as missed, if any."""
+    epochs = _settled_on(voucher, proof, MISSED, _text("epochs") + NO_LEVEL)
+    return epochs if epochs.start >= voucher.from_epoch else range(0)
+
+
+def check_undecided(voucher: Voucher, proof: str) -> range:
+    """The same for undecided. Witnesses may close the epochs of earlier rosters so."""
+    return _settled_on(voucher, proof, UNDECIDED, _text("undecided epochs"))
+
+
+def _settled_on(voucher: Voucher, proof: str, verdict: int, value: bytes) -> range:
     encoded = io.BytesIO(base64.b64decode(proof))
     first, last, _round, generation = (_number(encoded) for _ in range(4))
-    if generation != voucher.generation or first < voucher.from_epoch:
-        return range(0)
     ballot = encoded.getvalue()[: encoded.tell()]
-    is_missed = _number(encoded) == MISSED
-    is_settled = _is_settled(voucher, ballot, _text("epochs") + NO_LEVEL, encoded.read())
-    return range(first, last + 1) if is_missed and is_settled else range(0)
+    is_of_it = generation == voucher.generation and _number(encoded) == verdict
+    is_settled = is_of_it and _is_settled(voucher, ballot, value, encoded.read())
+    return range(first, last + 1) if is_settled else range(0)
 
 
 def check_start(voucher: Voucher, key: Ed25519PublicKey, proof: str) -> int:

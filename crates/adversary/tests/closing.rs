@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use basin_adversary::liar::Strategy;
-use basin_adversary::sim::{NodeId, Plan, Role, World};
+use basin_adversary::sim::{Disk, Loss, NodeId, Plan, Role, World};
 use basin_protocol::consensus::Message::{Precommit, Prevote};
 use basin_protocol::consensus::Value;
 use basin_protocol::machine::Ledger;
@@ -149,6 +149,50 @@ fn r3_the_witnesses_do_not_change_while_a_past_epoch_is_open() {
     assert!(!world.is_in_force(newcomer));
     world.heal_network();
     assert!(world.run_until(SETTLED_MS, |it| it.is_in_force(newcomer)));
+}
+
+/// Only the first four witnesses can swear to the epoch, and three of them have left since.
+#[test]
+fn r3_an_undecided_epoch_is_missed_by_its_own_witnesses_after_several_changes() {
+    let mut world = World::signing(Plan::of(5, 4));
+    let (epoch, founders) = (world.epoch() + 1, world.ids(Role::Witness));
+    world.form_gang(&founders[3..], Strategy::FalseHistory);
+    world.lose(move |_, it| {
+        vote_on(&it, epoch).is_some_and(|it| it.2 != Verdict::Undecided.digest())
+    });
+    world.run_epochs(4);
+    for &outgoing in &founders[..3] {
+        let incoming = world.add_node(Role::Witness);
+        assert!(world.swap(outgoing, incoming, 60_000).is_some() && !world.is_leaver_released());
+    }
+    assert!(world.node(0).disk.is_undecided(epoch));
+    assert!(founders.iter().all(|&id| world.node(id).key_report().unwrap().is_serving));
+    world.heal_network();
+    world.run_epochs(4);
+    assert_missed(&world, epoch..epoch + 1);
+    assert!(!world.node(founders[0]).key_report().unwrap().is_serving);
+}
+
+/// The last witness is dead. The first has locked a level with the others, and is then reinstalled. It
+/// cannot tell that it has not also helped the dead one and a liar to settle `missed`.
+#[test]
+#[should_panic(expected = "it took a recovery")]
+fn known_issue_a_reinstalled_witness_permits_a_locked_level_beside_a_dead_one() {
+    let mut world = World::signing(Plan::of(5, 4));
+    world.switch_off(8);
+    let epoch = world.run_epochs(2).end;
+    world.lose(move |_, it| vote_on(&it, epoch).is_some_and(|it| it.0));
+    world.run_for_ms(3000);
+    world.restart_after(5, Loss::Reinstalled, Disk::default());
+    world.heal_network();
+    world.vouch_for(5);
+    let last = world.run_epochs(8).end - 1;
+    let has_gone_on = world.level_mm(last).is_some();
+    assert!(has_gone_on || world.warns(5, "basin recover"));
+    world.run_recovery(&[8]);
+    world.run_epochs(4);
+    assert_signs_again_in_time(&mut world);
+    assert!(has_gone_on, "it took a recovery");
 }
 
 /// Nobody can swear, and no gauge works, so no later reading shows the latecomer that the days are closed.

@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use super::*;
-use crate::fixture::{PERIOD_MS, Reach, amend, member, rosters, station, witness};
+use crate::fixture::{PERIOD_MS, Reach, amend, member, rosters, settled, station, witness};
 use crate::roster::Change;
 
 impl Recovery {
@@ -22,6 +22,20 @@ fn c5_it_takes_a_quorum_of_answers_to_this_very_greeting() {
     assert_eq!(greeting.wake(0, rosters.charter()), [(second, 7, 9)]);
     greeting.on_whole(second);
     assert!(greeting.has_heard_witnesses(rosters.charter()));
+}
+
+#[test]
+fn c5_an_older_lock_does_not_make_up_for_a_lost_one() {
+    let reach = &mut Reach::founded(4);
+    let span = Span::one(reach.first_epoch());
+    let lost = Lock { round: 8, ..settled(reach.known.rosters.charter(), span, Verdict::Missed) };
+    let recovery = &mut reach.known.recovery;
+    recovery.lose(&lost);
+    let lacks_it = [7, 8].map(|round| {
+        recovery.hold((&[Lock { round, ..lost.clone() }], &[]));
+        recovery.lacks_a_lock_on(span)
+    });
+    assert_eq!(lacks_it, [true, false]);
 }
 
 #[test]
