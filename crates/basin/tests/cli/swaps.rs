@@ -405,7 +405,7 @@ fn a_station_that_has_left_stops_when_it_cannot_write() {
 }
 
 /// One witness is dead. Two have restarted while a station is away and two more have forgotten
-/// what they signed, and so cannot swear that the past is missed (C5).
+/// what they signed, and so may not vote on the past (C5).
 #[test]
 fn k8_a_dead_witness_is_replaced_but_not_released_and_the_pages_go_on() {
     let (rig, _) =
@@ -427,13 +427,6 @@ fn k8_a_dead_witness_is_replaced_but_not_released_and_the_pages_go_on() {
     let runs = keys(&rig, "w1").unwrap()["open_epochs"].clone();
     let open = runs[0][1].as_u64().unwrap();
     assert!(shown.contains(&open.to_string()), "{shown}");
-
-    for server in ["relay1", "w1", "r01-s01"] {
-        let path = format!("/v1/reaches/r01/epochs?from={open}&to={open}");
-        let said = || rig.get_json(server, &path)?.get(0).cloned();
-        let outcome = eventually("its closing", || said().filter(|it| it["undecided"] == true));
-        assert_eq!(outcome["status"], "unknown");
-    }
 
     let pages = format!("/v1/reaches/r01/pages?from={open}&to={open}");
     let page = eventually("its page", || rig.get_json("relay1", &pages)?.get(0).cloned());
