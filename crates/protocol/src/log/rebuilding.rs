@@ -76,9 +76,10 @@ impl Log {
         }
     }
 
-    /// Every holder of an unerased sharing is a witness's peer.
+    /// The count may include the epoch in which it was last heard. Every holder of an unerased sharing
+    /// is a witness's peer.
     fn is_silent_for(&self, station: &NodeKey, epochs: u64) -> bool {
-        self.silences.epochs.get(station).is_some_and(|it| *it >= epochs)
+        self.silences.epochs.get(station).is_some_and(|it| *it > epochs)
     }
 
     /// For a witness: [`State::shares_at_hand`], by the stations that it hears.
