@@ -29,6 +29,8 @@ The model assumes that some honest witness always keeps the lock, and that a wit
 - **Who is new.** `init` and `join` write a blank mark. Directories that `init --hosts` packs for other machines get none, because people reinstall from those. A founder without a mark still votes, since a quorum and 16 stations show that no key exists.
   A newcomer is new because a quorum shows that no roster lists it. That needs no clock, so the dated standing `New` went.
 - **One rule for lost marks too.** A witness that knew of a lost lock on the log used to need every other witness. Three sure ones now do. So two reinstalled witnesses of five or seven come back with no operator.
+- **Forgotten epochs take three answers too.** At first they still took every other witness, and none that had forgotten. The simulator's search then stopped a reach for good (seed 47 of five witnesses in a storm):
+  two witnesses were reinstalled while the other three were locked on a level. Neither could vote for that level, the three could vote for nothing else, and epochs close in order. The price is that two liars beside a lost lock are three faults.
 - **A separate question.** The late greeting carries every outcome since the last page, and its waits double. While the log is stuck those outcomes pile up, and a witness must notice soon when another becomes sure. So the question about the log asks for no epochs, and is repeated once a period.
 - **Absent witnesses are not waited for.** Otherwise any restart after a recovery with an empty seat would have stopped the log. This also ended the known issue of a witness that is emptied after it countersigns.
 - **`basin vouch` needs no roster number** unless the mark is lost, and covers all of a witness's reaches. Otherwise a blackout beside a dead witness would have taken 96 commands in a basin of 32 reaches.

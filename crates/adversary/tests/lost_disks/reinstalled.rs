@@ -1,7 +1,9 @@
 //! Witnesses without a mark: those that are reinstalled, and newcomers (C5).
 
 use basin_adversary::sim::{Disk, Lie, Loss, NodeId, Plan, Role, World};
+use basin_protocol::consensus::Message::Precommit;
 use basin_protocol::machine::Ledger;
+use basin_protocol::wire::{Message, ToWitness};
 use basin_reading::{Epoch, Page};
 
 use super::MINUTE_MS;
@@ -203,4 +205,17 @@ fn c5_r4_a_newcomer_that_restarts_still_replaces_a_dead_witness() {
     world.start(incoming);
     assert!(world.run_until(2 * MINUTE_MS, World::is_at_rest), "the swap hangs");
     assert!(signs(&mut world));
+}
+
+/// The other three are locked on a level, so the epoch cannot be closed without one of the two.
+#[test]
+fn c5_two_of_five_witnesses_that_are_reinstalled_amid_an_epoch_do_not_stop_the_reach() {
+    let mut world = World::signing(Plan::of(5, 5));
+    let epoch = world.run_epochs(2).end;
+    world.lose(|_, it| matches!(it, Message::ToWitness(ToWitness::Epochs(Precommit(..)))));
+    world.run_for_ms(3000);
+    [5, 6].into_iter().for_each(|id| reinstall(&mut world, id));
+    world.heal_network();
+    assert!(signs(&mut world), "the reach has stopped");
+    assert!(world.level_mm(epoch).is_some());
 }

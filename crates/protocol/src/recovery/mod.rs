@@ -3,8 +3,9 @@
 //! **The rule.** A witness keeps a [`mark`] beside its identity, which names the slots on which it has
 //! had a lock. It has *forgotten* a slot if the mark names a lock there that it no longer holds, and it
 //! abstains on that slot. It is *whole* there again once it holds a lock that is as new, or every other
-//! witness has answered a *late* greeting and none of them has forgotten the slot. A greeting is late
-//! if it is sent two periods after the loss, when every round that the witness took part in is over.
+//! witness has answered a *late* greeting and none of them has forgotten the slot. Three answers that
+//! remember the slot will do among five. A greeting is late if it is sent two periods after the loss,
+//! when every round that the witness took part in is over.
 //!
 //! **Why that is safe.** If a lost lock helped to settle a slot, another honest witness was locked on
 //! the same value in the same round. Its late answer holds that lock, a newer one or the outcome, or
@@ -268,7 +269,14 @@ impl Recovery {
     fn restore(&mut self, at: Situation) {
         for span in Vec::from_iter(self.forgotten_epochs(at)) {
             let roster = at.rosters.at(span.first);
-            for piece in self.greeting.remembered_by_all(at.others(roster), span).runs() {
+            let remembers =
+                |it: &NodeKey| self.greeting.late_answer(it).is_some_and(|it| !it.has_any_of(span));
+            // As for the log, so many include an honest witness of any quorum. Without that, two that
+            // have forgotten would wait for each other, and an open epoch would stop the reach.
+            let are_enough =
+                at.others(roster).filter(remembers).count() >= roster.witness_quorum().reassuring();
+            let awaited = at.others(roster).filter(|_| !are_enough);
+            for piece in self.greeting.remembered_by_all(awaited, span).runs() {
                 self.lacking.clear(piece.span);
                 self.mark.epochs.clear(piece.span);
                 self.is_unsaved = true;
