@@ -46,6 +46,7 @@ def test_a_reinstalled_witness_beside_a_dead_one_votes_on_new_epochs_once_vouche
     wait_for("fleet to name it", lambda: "`basin vouch`" in run("fleet", basin.directory).stdout)
     assert basin.latest()["epoch"] < epoch
 
+    assert "has no mark for r01" in run("vouch", basin.config_file("w1")).stderr
     assert vouch(basin, "w1").returncode == 0
     wait_for("a new reading", lambda: basin.latest()["epoch"] > epoch + 8)
     old = basin.url(f"/v1/reaches/r01/epochs/{epoch}")
@@ -78,3 +79,17 @@ def test_a_word_that_cannot_count_is_refused_with_the_reason(basin):
         (vouch(basin, "w4"), "is it running?"),
     ]:
         assert ended.returncode != 0 and reason in ended.stderr
+
+
+def test_a_witness_that_restarts_beside_a_dead_one_enacts_nothing_until_it_is_vouched_for(basin):
+    basin.kill("w4")
+    basin.kill("w1")
+    basin.start("w1")
+    wait_for("fleet to name it", lambda: "`basin vouch`" in run("fleet", basin.directory).stdout)
+    assert "Add a fifth witness to r01" in run("fleet", basin.directory).stdout
+    assert basin.next_outcome()["status"] == "signed"
+
+    vouched = run("vouch", basin.config_file("w1"))
+    assert (vouched.returncode, "takes your word in r01" in vouched.stdout) == (0, True)
+    assert run("set", basin.directory, "--reach=r01", "--tolerance-mm=400").returncode == 0
+    assert "basin vouch" not in run("status", basin.directory).stdout

@@ -134,6 +134,9 @@ fn o14_a_relay_and_a_station_drop_the_rosters_of_a_dead_branch() {
         ["w1", "w2", "w3", "r01-s01", "r01-s02", "r01-s03", "relay1"].map(|it| start(&rig, it));
     let stopped = epoch_of(&rig.reading_after("relay1", 0));
     rig.reading_after("relay1", stopped + 5);
+    for name in ["w1", "w2", "w3"] {
+        rig.ok(&format!("vouch b/nodes/{name}/config.toml"));
+    }
     ["r01-s02", "r01-s03"].into_iter().for_each(|it| rig.kill(it));
     rig.ok("set b --tolerance-mm 700 --delta-ms 70");
     let generation = |name| rig.get_json(name, "/v1/reaches/r01/rosters")?.as_array().map(Vec::len);
