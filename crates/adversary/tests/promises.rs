@@ -253,7 +253,8 @@ fn a_seed_replays_exactly() {
 /// The seed that showed bug 152. `lost_locks.rs` builds its cause.
 #[test]
 fn every_epoch_is_settled_after_a_storm_beside_a_silent_witness() {
-    let scenario = Scenario::draw(41_001_650, &Choices::default());
+    let choices = Choices { witnesses: Some(4), lying_witnesses: Some(1), ..Choices::default() };
+    let scenario = Scenario::draw(41_001_650, &choices);
     let mut world = scenario.world();
     scenario.run_in(&mut world);
     world.assert_promises_kept();

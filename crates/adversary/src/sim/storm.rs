@@ -7,10 +7,11 @@
 use std::collections::BTreeMap;
 
 use basin_protocol::Action;
+use bytes::Bytes;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
-use super::{Dice, Disk, Fate, Link, NodeId, Role, World, wiretap};
+use super::{Dice, Disk, Fate, Link, Loss, NodeId, Role, World, wiretap};
 
 /// Does random harm to `victims`, and undoes each piece of it after a while.
 pub struct Storm {
@@ -18,6 +19,8 @@ pub struct Storm {
     victims: Vec<NodeId>,
     /// The victims that may lose their disks, and a copy of each one's from some earlier time.
     old_disks: BTreeMap<NodeId, Disk>,
+    /// The witnesses that may be put back with their marks, and each one's disk and rosters as they once were.
+    snapshots: BTreeMap<NodeId, Snapshot>,
     /// The faults that this storm draws from: a few kinds dig deeper than all kinds at once.
     kinds: Vec<Fault>,
     most_faults_an_epoch: u32,
@@ -27,6 +30,12 @@ pub struct Storm {
 }
 
 type Fault = fn(&mut Storm, &mut World);
+
+type Snapshot = (Disk, Vec<Bytes>);
+
+fn snapshot(world: &World, id: NodeId) -> Snapshot {
+    (world.node(id).disk.clone(), world.node(id).amendments.clone())
+}
 
 enum Task {
     Strike,
@@ -63,11 +72,20 @@ impl Storm {
             kinds: FAULTS.choose_multiple(&mut dice, kinds).copied().collect(),
             most_faults_an_epoch: dice.gen_range(1..=3),
             old_disks: forgetful.iter().map(|&id| (id, Disk::default())).collect(),
+            snapshots: BTreeMap::new(),
             agenda: BTreeMap::new(),
             fused: Vec::new(),
             victims,
             dice,
         }
+    }
+
+    /// Now and then it also puts these witnesses back, with all their files.
+    #[must_use]
+    pub fn putting_back(mut self, world: &World, witnesses: &[NodeId]) -> Self {
+        self.snapshots.extend(witnesses.iter().map(|&id| (id, snapshot(world, id))));
+        self.kinds.extend(witnesses.first().map(|_| Storm::put_back as Fault));
+        self
     }
 
     pub fn add_victim(&mut self, id: NodeId) {
@@ -204,6 +222,19 @@ impl Storm {
             0 => world.restart_on(id, Disk::default()),
             1 | 2 => world.restart_on(id, old),
             _ => {}
+        }
+    }
+
+    /// Half the time it only takes newer copies.
+    fn put_back(&mut self, world: &mut World) {
+        let is_restored: bool = self.dice.r#gen();
+        for id in self.some_of(&Vec::from_iter(self.snapshots.keys().copied())) {
+            let old = self.snapshots.insert(id, snapshot(world, id));
+            if let Some((disk, rosters)) = old.filter(|_| is_restored) {
+                world.crash(id);
+                world.node_mut(id).amendments = rosters;
+                world.restart_after(id, Loss::Snapshot, disk);
+            }
         }
     }
 
