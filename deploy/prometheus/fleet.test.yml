@@ -183,3 +183,41 @@ tests:
         exp_alerts:
           - exp_labels: { reach: r03, severity: ticket }
             exp_annotations: { summary: "r03 hears 22 stations: over half its margin is spent." }
+
+  - name: a reach of five pages only once it has lost a station
+    interval: 1m
+    input_series:
+      - { series: 'basin_margin{job="basin-witness",instance="a",reach="r01"}', values: "2x5 1x5" }
+      - { series: 'basin_safe_margin{job="basin-witness",instance="a",reach="r01"}', values: "2x11" }
+    alert_rule_test:
+      - { eval_time: 5m, alertname: BasinMarginThin, exp_alerts: [] }
+      - eval_time: 8m
+        alertname: BasinMarginThin
+        exp_alerts:
+          - exp_labels: { reach: r01, severity: page }
+            exp_annotations: { summary: "r01 has a margin of 1. It stops below 0." }
+
+  - name: among five witnesses it takes three to speak of a station
+    interval: 1m
+    input_series:
+      - { series: 'basin_witnesses_to_believe{job="basin-witness",instance="a",reach="r01"}', values: "3x11" }
+      - { series: 'basin_witnesses_to_believe{job="basin-witness",instance="b",reach="r01"}', values: "3x11" }
+      - { series: 'basin_witnesses_to_believe{job="basin-witness",instance="c",reach="r01"}', values: "3x11" }
+      - { series: 'basin_witnesses_to_believe{job="basin-witness",instance="liar1",reach="r01"}', values: "0x11" }
+      - { series: 'basin_witnesses_to_believe{job="basin-witness",instance="liar2",reach="r01"}', values: "0x11" }
+      - { series: 'basin_station_state{job="basin-witness",instance="a",reach="r01",station="s1",state="offline"}', values: "1x11" }
+      - { series: 'basin_station_state{job="basin-witness",instance="b",reach="r01",station="s1",state="offline"}', values: "1x11" }
+      - { series: 'basin_station_state{job="basin-witness",instance="c",reach="r01",station="s1",state="offline"}', values: "1x11" }
+      - { series: 'basin_station_state{job="basin-witness",instance="liar1",reach="r01",station="s2",state="offline"}', values: "1x11" }
+      - { series: 'basin_station_state{job="basin-witness",instance="liar2",reach="r01",station="s2",state="offline"}', values: "1x11" }
+      - { series: 'basin_station_claimed_disk_free_bytes{job="basin-witness",instance="liar1",reach="r01",station="s2"}', values: "1x11" }
+      - { series: 'basin_station_claimed_disk_size_bytes{job="basin-witness",instance="liar1",reach="r01",station="s2"}', values: "8000000000x11" }
+      - { series: 'basin_station_claimed_disk_free_bytes{job="basin-witness",instance="liar2",reach="r01",station="s2"}', values: "1x11" }
+      - { series: 'basin_station_claimed_disk_size_bytes{job="basin-witness",instance="liar2",reach="r01",station="s2"}', values: "8000000000x11" }
+    alert_rule_test:
+      - { eval_time: 11m, alertname: BasinStationDiskLow, exp_alerts: [] }
+      - eval_time: 11m
+        alertname: BasinStationOut
+        exp_alerts:
+          - exp_labels: { station: s1, reach: r01, severity: ticket }
+            exp_annotations: { summary: "s1 is out: `basin fleet` says why." }

@@ -28,8 +28,14 @@ setInterval(() => {
   document.getElementById("stale").hidden = isFresh;
   if (isFresh) return;
   document.title = "Out of date - Basin fleet";
-  for (const mark of document.querySelectorAll("[data-live] [data-is]")) mark.dataset.is = "unknown";
-  for (const badge of document.querySelectorAll(".badge")) badge.textContent = "unknown";
+  // Every count, figure and sentence in a live part is a claim about the present, so none may stay.
+  for (const part of document.querySelectorAll("main [data-live]")) {
+    const heading = part.querySelector("h1");
+    part.replaceChildren(...(heading ? [heading] : []));
+  }
+  for (const badge of document.querySelectorAll(".badge")) {
+    badge.dataset.is = badge.textContent = "unknown";
+  }
 }, 1000);
 
 for (;;) {

@@ -186,9 +186,13 @@ impl Archive {
 
     /// Whether another server may well know of newer readings or alerts.
     pub fn is_behind(&self) -> bool {
+        self.is_failing() || self.alerts_lag_by(Duration::ZERO)
+    }
+
+    /// Whether residents cannot rely on it for the present. It may still lack history.
+    pub(crate) fn is_failing(&self) -> bool {
         self.is_stranded()
             || self.fault().is_some()
-            || self.alerts_lag_by(Duration::ZERO)
             || (self.keyed().is_some() && !self.is_current())
     }
 

@@ -101,11 +101,15 @@ impl Refusal {
     pub fn unavailable(error: impl Into<String>) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, error)
     }
+
+    pub(crate) fn body(self) -> serde_json::Value {
+        serde_json::json!(ErrorJson { error: self.1 })
+    }
 }
 
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
-        Cache::Never.on((self.0, Json(ErrorJson { error: self.1 })))
+        Cache::Never.on((self.0, Json(self.body())))
     }
 }
 

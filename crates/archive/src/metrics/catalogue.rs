@@ -33,6 +33,8 @@ pub const HELP: &[(&str, &str)] = &[
     ("basin_sensor_ok", "1 unless this station's gauge failed to give the last level."),
     // A witness's view of its reaches.
     ("basin_margin", "Stations that are ok, less those needed to sign."),
+    ("basin_safe_margin", "The least margin at which the reach is not at risk: 3, or all that a small reach can have."),
+    ("basin_witnesses_to_believe", "How many witnesses must say the same for an honest one to be among them."),
     ("basin_stations", "Stations in each state."),
     ("basin_station_state", "Always 1. The label is the station's state, as this witness sees it."),
     ("basin_spare_witnesses", "Witnesses that this one hears, itself included, less a quorum."),

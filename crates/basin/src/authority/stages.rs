@@ -6,8 +6,6 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use basin_cluster::{Layout, Plan, Role};
-use basin_node::config::read_toml;
 use basin_protocol::roster::{Calibration, Rosters};
 use basin_reading::{Datum, Epoch, NodeKey, ReachId};
 use basin_relay::client::{Client, ClientError};
@@ -15,7 +13,7 @@ use basin_residents::{DatumStages, StagesByDatum};
 use futures_util::future::join_all;
 
 use super::draft::Draft;
-use crate::joining::enrolment::Enrolment;
+use crate::fleet::relays::Relay;
 use crate::show;
 use crate::source::REQUEST_TIMEOUT;
 use crate::system::note;
@@ -28,27 +26,7 @@ pub struct Excused {
     without_relay: Vec<String>,
 }
 
-struct Relay {
-    name: String,
-    address: String,
-}
-
 impl Relay {
-    /// Those of a basin that lies in `dir`, or those that the desk in `dir` has enrolled.
-    fn all(dir: &Path, reach: ReachId) -> Result<Vec<Self>> {
-        if let Ok(layout) = Layout::open(dir) {
-            let plan = Plan::load(&layout)?;
-            let sites = plan.serving(reach, Role::Relay);
-            return Ok(sites
-                .map(|it| Self { name: it.name.clone(), address: it.address() })
-                .collect());
-        }
-        let path = Enrolment::path_in(dir);
-        let enrolment = path.exists().then(|| read_toml::<Enrolment>(&path)).transpose()?;
-        let addresses = enrolment.into_iter().flat_map(|it| it.relays);
-        Ok(addresses.map(|address| Self { name: address.clone(), address }).collect())
-    }
-
     /// One that does not serve the reach, or has no settings for residents, has no stages.
     async fn stages(&self, reach: ReachId) -> Result<StagesByDatum, ClientError> {
         let (client, path) = (Client::new(REQUEST_TIMEOUT), format!("/v1/reaches/{reach}/stages"));
@@ -80,7 +58,7 @@ impl<'a> Prospect<'a> {
     /// Refuses a new datum for which a relay in `dir` is not ready.
     pub async fn check(&self, dir: &Path, excused: &Excused) -> Result<()> {
         let (reach, mut faults) = (self.rosters.charter().reach, Vec::new());
-        for (Relay { name, address }, fault) in self.survey(dir).await? {
+        for (Relay { name, address, .. }, fault) in self.survey(dir).await? {
             let is_named =
                 |it: &String| [&name, &address].iter().any(|own| it.eq_ignore_ascii_case(own));
             match excused.without_relay.iter().any(is_named) {
@@ -108,7 +86,7 @@ impl<'a> Prospect<'a> {
     /// stages move instead.
     async fn survey(&self, dir: &Path) -> Result<Vec<(Relay, String)>> {
         let reach = self.rosters.charter().reach;
-        let relays = Relay::all(dir, reach)?;
+        let relays = Vec::from_iter(Relay::all(dir)?.into_iter().filter(|it| it.may_serve(reach)));
         let answers = join_all(relays.iter().map(|it| it.stages(reach))).await;
         let Some(datum) = self.new_datum() else {
             self.tell_of_moves(answers.iter().flatten());

@@ -1,12 +1,14 @@
-//! `basin fleet` and `basin may-restart`: every reach's health, from the witnesses alone.
+//! `basin fleet` and `basin may-restart`: every reach's health, from its witnesses and relays.
 //!
 //! [`ask`] fetches each witness's signed report. [`view`] keeps what no lying witness can have
 //! decided alone, and [`words`] explains it. [`terminal`] and [`page`] show it, and [`restart`] acts on it.
+//! [`relays`] adds whether residents have a source.
 
 mod ask;
 pub mod charters;
 mod page;
 mod quorum;
+pub mod relays;
 pub mod restart;
 mod terminal;
 #[cfg(test)]
@@ -21,10 +23,11 @@ use basin_protocol::roster::Rosters;
 use futures_util::{StreamExt, stream};
 
 use self::charters::Found;
+use self::relays::Relays;
 pub use self::view::ReachView;
-use crate::joining::missing::{warn_of_missing_alerts, warn_of_missing_reaches};
+use crate::joining::missing::warn_of_missing_reaches;
 use crate::reported;
-use crate::system::{now_ms, say};
+use crate::system::{note, now_ms, say};
 
 /// A witness takes only so many connections from its operators.
 const REACHES_AT_ONCE: usize = 16;
@@ -39,7 +42,8 @@ pub struct Args {
     /// Print an array with an object for each reach
     #[arg(long)]
     json: bool,
-    /// Fail unless every reach is signing, with a margin of at least 3 and a witness to spare
+    /// Fail unless every reach is signing, with a margin of at least 3 (or all of a small reach's
+    /// stations), a witness to spare, and a source for its residents
     #[arg(long)]
     check: bool,
     /// Serve the view as a web page. It has no login, so listen only where operators can connect
@@ -53,11 +57,13 @@ pub async fn run(args: Args) -> Result<()> {
     if let Some(address) = &args.serve {
         return page::serve(address, &args.dir, args.reach).await;
     }
-    let (views, unwarned, ()) = tokio::join!(
-        survey(&mut found.reaches),
-        warn_of_missing_alerts(&args.dir),
-        warn_of_missing_reaches(&args.dir)
-    );
+    let relays = Relays::ask(&args.dir, args.reach);
+    let (mut views, ()) =
+        tokio::join!(survey(&mut found.reaches), warn_of_missing_reaches(&args.dir));
+    let relays =
+        relays.await.map_err(|it| found.faults.push(format!("{it:#}"))).unwrap_or_default();
+    relays.count_for(&mut views);
+    relays.faults().iter().for_each(|it| note(format_args!("warning: {it}")));
     // A closed pipe must not hide a failed check.
     let said = match args.json {
         true => say(serde_json::to_string_pretty(&views)?),
@@ -66,7 +72,7 @@ pub async fn run(args: Args) -> Result<()> {
     found.check()?;
     ensure!(views.iter().any(ReachView::is_answered), "no witness answers: is the basin up?");
     let failing = views.iter().filter(|it| !it.is_safe()).map(|it| it.reach.to_string());
-    let failing = Vec::from_iter(failing.chain(unwarned));
+    let failing = Vec::from_iter(failing.chain(relays.unable_to_warn()));
     ensure!(!args.check || failing.is_empty(), "the check fails for {}", words::list(&failing));
     said
 }

@@ -23,6 +23,7 @@ use serde::Deserialize;
 use tokio::sync::watch;
 
 use super::charters::Found;
+use super::relays::Relays;
 use super::view::ReachView;
 use super::{survey, words};
 use crate::system::{note, now_ms};
@@ -37,6 +38,7 @@ pub(super) struct Fleet {
     pub taken_ms: u64,
     /// What could not be read in the directory.
     pub faults: Vec<String>,
+    pub relay_faults: Vec<String>,
 }
 
 type Latest = State<watch::Receiver<Arc<Fleet>>>;
@@ -75,8 +77,12 @@ async fn look(reaches: &mut Vec<Rosters>, dir: &Path, only: Option<ReachId>) -> 
         }));
         found.faults
     });
-    let faults = read.unwrap_or_else(|error| vec![format!("{error:#}")]);
-    Arc::new(Fleet { views: survey(reaches).await, taken_ms: now_ms(), faults })
+    let mut faults = read.unwrap_or_else(|error| vec![format!("{error:#}")]);
+    let relays = Relays::ask(dir, only);
+    let mut views = survey(reaches).await;
+    let relays = relays.await.map_err(|it| faults.push(format!("{it:#}"))).unwrap_or_default();
+    relays.count_for(&mut views);
+    Arc::new(Fleet { views, taken_ms: now_ms(), faults, relay_faults: relays.faults() })
 }
 
 #[derive(Default, Deserialize)]

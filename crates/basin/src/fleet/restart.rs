@@ -14,7 +14,7 @@ use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use super::charters::Found;
-use super::view::{ReachView, SAFE_MARGIN, WitnessView};
+use super::view::{ReachView, WitnessView};
 use super::{quorum, survey, words};
 use crate::source::REQUEST_TIMEOUT;
 use crate::system::{now_ms, say};
@@ -199,8 +199,10 @@ pub(super) fn objection(view: &ReachView, names: &[String], keep: Option<u8>) ->
     let staying = view.witnesses.iter().filter(|it| it.is_sound && !names.contains(&it.name));
     let witnesses = staying.clone().count() - quorum::cut_off(staying).len();
     let margin_of = |stations: usize| stations as i64 - view.stations_needed as i64;
+    // A reach that is safe only with all its stations must still be able to restart one.
     let most = margin_of(view.stations.len() - 1);
-    let (margin, keep) = (margin_of(stations), keep.map_or(most.clamp(0, SAFE_MARGIN), i64::from));
+    let (margin, keep) =
+        (margin_of(stations), keep.map_or(most.clamp(0, view.safe_margin), i64::from));
     let takes_a_newcomer = names.iter().any(|name| !view.seats(name));
     let spread = view.spread.as_ref().filter(|it| takes_a_station && it.nears_tolerance());
     if !takes_a_station && !takes_a_witness && !takes_a_newcomer {

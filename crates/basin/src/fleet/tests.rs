@@ -191,7 +191,12 @@ fn a_stations_word_stays_quoted_text_in_the_terminal_and_the_page() {
     report.stations[0] = station(Cause::GaugeFault, u64::MAX, "\"\x1b[2J\n<img src=x>");
     let vitals = &mut report.stations[0].word.as_mut().unwrap().vitals;
     (vitals.data_kb, vitals.up_s, vitals.disk_mb) = (u64::MAX, u32::MAX, u32::MAX);
-    let fleet = Fleet { views: vec![agreed(report)], taken_ms: NOW_MS, faults: Vec::new() };
+    let fleet = Fleet {
+        views: vec![agreed(report)],
+        taken_ms: NOW_MS,
+        faults: Vec::new(),
+        relay_faults: Vec::new(),
+    };
     assert!(terminal::text(&fleet.views, true).contains("it says \"'?[2J?<img src=x>\"\n"));
     let overview = Overview::new(&fleet, Default::default()).render();
     for page in [overview, OneReach { fleet: &fleet, view: &fleet.views[0] }.render()] {
@@ -289,4 +294,21 @@ fn no_station_is_restarted_while_the_gauges_are_far_apart() {
     let mut steep = report(1);
     steep.spread.as_mut().unwrap().mm = 700;
     assert!(may_restart(&agreed(report(1)), "s50") && !may_restart(&agreed(steep), "s50"));
+}
+
+#[test]
+fn a_small_reach_is_safe_with_all_its_stations_and_at_risk_without_one() {
+    for size in 3..=8 {
+        let mut charter = charter();
+        charter.stations = (21..).take(size).map(|number| member(number).into()).collect();
+        let rosters = Rosters::new(charter, 0);
+        let [whole, short] = [0, 1].map(|out| {
+            let mut report = HealthReport { spread: None, ..report(out) };
+            report.stations.truncate(size);
+            let answers = (11..15).map(|it| (identity(it).key(), Ok(report.clone())));
+            ReachView::of(&rosters, answers.collect(), NOW_MS)
+        });
+        assert_eq!([&whole, &short].map(ReachView::condition), ["good", "at risk"], "{size}");
+        assert!(may_restart(&whole, "s22") && !may_restart(&short, "s22"), "{size}");
+    }
 }

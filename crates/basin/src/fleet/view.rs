@@ -6,7 +6,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use basin_protocol::health::{Cause, HealthReport, Spread, State, StationHealth, Vitals};
+use basin_protocol::health::{
+    Cause, HealthReport, Spread, State, StationHealth, Vitals, safe_margin,
+};
 use basin_protocol::report::Attested;
 use basin_protocol::roster::{KnownRoster, Rosters};
 use basin_reading::{Epoch, Member, NodeKey};
@@ -17,14 +19,15 @@ use super::ask::{Absence, Answer};
 use super::{quorum, words};
 use crate::authority::pending;
 
-/// The least margin that passes `--check`.
-pub const SAFE_MARGIN: i64 = 3;
-
 #[derive(Debug, Serialize)]
 pub struct ReachView {
     pub reach: String,
     pub margin: i64,
+    /// With less, the reach is at risk.
+    pub safe_margin: i64,
     pub witnesses_up: usize,
+    /// The relays that serve it and can warn. `None` if no relay of it is known.
+    pub relays_up: Option<usize>,
     pub stations_needed: usize,
     pub witnesses_needed: usize,
     pub signing: bool,
@@ -293,6 +296,8 @@ impl ReachView {
         let mut view = Self {
             reach: roster.reach.to_string(),
             margin: ok as i64 - roster.quorum().honest_alone() as i64,
+            safe_margin: safe_margin(roster.quorum()) as i64,
+            relays_up: None,
             witnesses_up: witnesses.iter().filter(|it| it.up).count(),
             stations_needed: roster.quorum().honest_alone(),
             witnesses_needed: roster.witness_quorum().settling(),
@@ -333,12 +338,17 @@ impl ReachView {
 
     /// Whether it passes `--check`.
     pub fn is_safe(&self) -> bool {
-        self.signing && self.margin >= SAFE_MARGIN && self.has_a_spare_witness()
+        self.keeps_signing() && self.relays_up != Some(0)
     }
 
-    /// The worst reach has the least.
+    fn keeps_signing(&self) -> bool {
+        self.signing && self.margin >= self.safe_margin && self.has_a_spare_witness()
+    }
+
+    /// The worst reach has the least. Dams come before residents, since they need no relay.
     pub(super) fn rank(&self) -> impl Ord + use<> {
-        (self.signing, self.is_safe(), self.margin, self.witnesses_up, self.notes.is_empty())
+        let Self { signing, margin, witnesses_up, .. } = *self;
+        (signing, self.keeps_signing(), margin, witnesses_up, self.is_safe(), self.notes.is_empty())
     }
 }
 

@@ -267,6 +267,19 @@ impl ReachView {
         }
     }
 
+    /// Why a reach that is signing may soon stop.
+    pub fn risk(&self) -> Option<String> {
+        if !self.signing {
+            None
+        } else if !self.has_a_spare_witness() {
+            Some("it has no witness to spare".into())
+        } else {
+            let least = self.safe_margin;
+            let unit = if least == 1 { "station" } else { "stations" };
+            (self.margin < least).then(|| format!("its margin is under {least} {unit}"))
+        }
+    }
+
     /// Such as "8 offline, 6 no-gauge".
     pub fn out(&self) -> String {
         let faults = State::ALL.into_iter().rev().filter(|it| *it != State::Ok);

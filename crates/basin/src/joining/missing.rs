@@ -1,4 +1,4 @@
-//! Reaches or alerts that a relay lacks, and reaches that a desk lacks, as after a restore from an old backup.
+//! Reaches that a relay lacks, and reaches that a desk lacks, as after a restore from an old backup.
 //!
 //! An order for "every reach" would pass over one that the desk lacks, and `basin fleet` would not watch it.
 
@@ -11,11 +11,9 @@ use basin_reading::ReachId;
 use basin_relay::client::Client;
 use basin_relay::wire::ReachJson;
 use futures_util::future::join_all;
-use serde_json::Value;
 
 use super::enrolment::Enrolment;
-use crate::show;
-use crate::source::REQUEST_TIMEOUT;
+use crate::fleet::relays::PATIENCE;
 use crate::system::note;
 
 /// At a desk, warns of each reach with a key that the witnesses serve, and the desk or a relay lacks.
@@ -60,35 +58,9 @@ pub async fn warn_of_missing_reaches(desk: &Path) {
     }
 }
 
-/// At a desk, warns of each relay that is silent, unhealthy, or has trouble with its flood alerts. No witness
-/// knows of that. Returns those that are unhealthy for their alerts.
-pub async fn warn_of_missing_alerts(desk: &Path) -> Vec<String> {
-    let Ok(Enrolment { relays, .. }) = read_toml(&Enrolment::path_in(desk)) else {
-        return Vec::new();
-    };
-    let client = Client::new(REQUEST_TIMEOUT);
-    let is_of_alerts = |words: &&str| words.contains("flood alert");
-    let warn = async |relay: &String| {
-        let Ok(health) = client.get(relay, "/healthz").await.and_then(|it| it.json::<Value>())
-        else {
-            note(format_args!(
-                "warning: the relay at {relay} does not answer, and so may give no alerts"
-            ));
-            return None;
-        };
-        let warnings =
-            health["warnings"].as_array().into_iter().flatten().filter_map(Value::as_str);
-        for words in warnings.filter(is_of_alerts).chain(health["error"].as_str()) {
-            note(format_args!("warning: the relay at {relay} says \"{}\"", show::hearsay(words)));
-        }
-        health["error"].as_str().filter(is_of_alerts).map(|_| format!("the relay at {relay}"))
-    };
-    join_all(relays.iter().map(warn)).await.into_iter().flatten().collect()
-}
-
 /// The reaches of each server that answers.
 async fn reaches_at(servers: &BTreeSet<String>) -> Vec<(&String, BTreeSet<ReachId>)> {
-    let client = Client::new(REQUEST_TIMEOUT);
+    let client = Client::new(PATIENCE);
     let lists = servers.iter().map(async |server| {
         let list: Vec<ReachJson> = client.get_json(server, "/v1/reaches").await.ok()?;
         Some((server, list.iter().map(|it| it.reach).collect()))

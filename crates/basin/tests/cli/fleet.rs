@@ -2,9 +2,10 @@
 
 use std::fs;
 
+use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::rig::{Rig, eventually};
+use crate::rig::{Rig, eventually, signal};
 
 fn fleet(rig: &Rig) -> Value {
     serde_json::from_str::<Value>(&rig.ok("fleet desk --json")).unwrap()[0].take()
@@ -130,6 +131,38 @@ fn a_desk_names_a_relay_that_can_raise_no_alert() {
         let said = rig.basin("fleet desk --check").output().unwrap().stderr;
         String::from_utf8(said).unwrap().split_once("the check fails")?.1.find("the relay at")
     });
+    eventually("the reach's own note", || {
+        let said = String::from_utf8(rig.basin("fleet b").output().unwrap().stdout).unwrap();
+        said.find("residents have no source: no relay that answers")
+    });
     rig.ok("down b");
     rig.refuses("fleet desk", &["the relay at", "may give no alerts"]);
+}
+
+#[test]
+fn a_small_reach_passes_the_check_until_its_last_relay_is_gone() {
+    let rig = Rig::init("--reaches 1 --stations 3 --witnesses 4 --relays 2 --period-ms 2000");
+    rig.shell("cp -r b/charters desk");
+    rig.ok("up b --detach");
+    let [one, other] = ["relay1", "relay2"].map(|it| rig.process(it).http);
+    rig.ok(&format!("enrol desk --relays {one},{other}"));
+    let check = |dir| rig.basin(&format!("fleet {dir} --check")).output().unwrap();
+    rig.kill("relay1");
+    for dir in ["b", "desk"] {
+        let passed =
+            eventually("a check that passes", || Some(check(dir)).filter(|it| it.status.success()));
+        assert!(
+            String::from_utf8(passed.stderr).unwrap().contains(&format!("{one} does not answer"))
+        );
+    }
+    signal(rig.pid("relay2"), Signal::STOP);
+    let failed = ["b", "desk"].map(check);
+    signal(rig.pid("relay2"), Signal::CONT);
+    for output in failed {
+        let said = String::from_utf8(output.stdout).unwrap();
+        assert!(
+            !output.status.success() && said.contains("r01: residents have no source"),
+            "{said}"
+        );
+    }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use basin_archive::metrics::{self, Sample};
 use basin_archive::{Archive, DiskSpace};
-use basin_protocol::health::{HealthReport, State, Text, Vitals};
+use basin_protocol::health::{HealthReport, State, Text, Vitals, safe_margin};
 use basin_protocol::statement::{Signed, decode};
 use basin_reading::{Roster, Schedule};
 use basin_transport::Counters;
@@ -55,6 +55,8 @@ pub fn samples(signed: &[u8], roster: &Roster) -> Option<Arc<[Sample]>> {
     let pending = report.keys.orders.steps.iter().filter(|it| it.is_pending()).count();
     let mut samples = vec![
         Sample::new("basin_margin", margin),
+        Sample::new("basin_safe_margin", safe_margin(roster.quorum()) as f64),
+        Sample::new("basin_witnesses_to_believe", roster.witness_quorum().one_honest() as f64),
         Sample::new("basin_spare_witnesses", spare),
         Sample::new("basin_witness_votes", report.votes),
         Sample::new("basin_pending_orders", pending as f64),

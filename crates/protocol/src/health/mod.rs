@@ -19,3 +19,8 @@ pub use self::summary::{HealthReport, Spread, StationHealth};
 pub use self::teller::Teller;
 pub use self::watch::Watch;
 pub use crate::vitals::{Text, Vitals, Word};
+
+/// A reach is at risk with a smaller margin than this: 3 stations, or all that a small reach can have.
+pub fn safe_margin(quorum: basin_reading::Quorum) -> usize {
+    quorum.max_faulty().min(3)
+}
