@@ -10,11 +10,12 @@ use std::time::Instant;
 
 use basin_reading::{
     ChainPosition, Epoch, GroupKey, NodeKey, Outcome, Page, ReachId, Roster, Schedule, SignedPage,
-    SignedVoucher,
+    SignedVoucher, Signers,
 };
 use bytes::Bytes;
 use tokio::sync::watch;
 
+use crate::challenge::Challenges;
 use crate::metrics::Sample;
 use crate::present::Rounds;
 use crate::reports::{ReportFiles, Reports};
@@ -98,6 +99,7 @@ struct Shared {
     unlisted: Mutex<BTreeSet<Epoch>>,
     standing: Standing,
     rounds: Rounds,
+    challenges: [Challenges; 2],
     conflicts: AtomicU64,
     changes: watch::Sender<()>,
     revision: AtomicU64,
@@ -129,6 +131,7 @@ impl Archive {
             unlisted: Mutex::default(),
             standing: Standing::default(),
             rounds: Rounds::default(),
+            challenges: Default::default(),
             conflicts: AtomicU64::new(0),
             changes: watch::Sender::new(()),
             revision: AtomicU64::new(0),
@@ -508,6 +511,10 @@ impl Archive {
 
     pub(crate) fn standing(&self) -> &Standing {
         &self.0.standing
+    }
+
+    pub(crate) fn challenges(&self, by: Signers) -> &Challenges {
+        &self.0.challenges[by as usize]
     }
 
     pub(crate) fn rounds(&self) -> &Rounds {

@@ -6,6 +6,7 @@
 
 mod archive;
 pub mod blocks;
+mod challenge;
 pub mod dates;
 mod disk;
 pub mod durable;

@@ -1,5 +1,6 @@
 //! The JSON of the HTTP API, for its servers and its clients. Parsing verifies nothing.
 
+mod challenge;
 mod datum;
 mod handover;
 mod reports;
@@ -18,6 +19,7 @@ use basin_reading::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::challenge::ChallengeJson;
 pub use self::datum::DatumName;
 pub use self::handover::{Copied, LateCursor, LateReportsJson, ReceiptJson};
 pub use self::reports::{

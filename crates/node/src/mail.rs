@@ -35,10 +35,20 @@ impl Ringer {
     }
 
     pub fn desk(&self) -> (Desk, Requests) {
-        let [(orders, a), (wants, b), (nonces, c), (statuses, d), (reports, e)] =
-            [MAX_WAITING_ORDERS, MAX_WAITING_WANTS, MAX_WAITING_NONCES, MAX_WAITING_STATUSES, 1]
-                .map(|capacity| self.mailbox(capacity));
-        (Desk { orders, wants, nonces, statuses, reports }, Requests([a, b, c, d, e]))
+        let capacities = [
+            MAX_WAITING_ORDERS,
+            MAX_WAITING_WANTS,
+            MAX_WAITING_NONCES,
+            MAX_WAITING_STATUSES,
+            1,
+            MAX_WAITING_NONCES,
+        ];
+        let [(orders, a), (wants, b), (nonces, c), (statuses, d), (reports, e), (challenges, f)] =
+            capacities.map(|capacity| self.mailbox(capacity));
+        (
+            Desk { orders, wants, nonces, statuses, reports, challenges },
+            Requests([a, b, c, d, e, f]),
+        )
     }
 }
 
@@ -102,6 +112,7 @@ pub struct Desk {
     nonces: Post<Request>,
     statuses: Post<Request>,
     reports: Post<Request>,
+    challenges: Post<Request>,
 }
 
 impl Desk {
@@ -110,6 +121,7 @@ impl Desk {
             Request::Order { .. } => self.orders.send(request),
             Request::Wanted(_) => self.wants.send(request),
             Request::Present(_) => self.nonces.send(request),
+            Request::Challenge(..) => self.challenges.send(request),
             Request::Status => self.statuses.send(request),
             Request::Reports => self.reports.send(request),
         }
@@ -117,7 +129,7 @@ impl Desk {
 }
 
 /// The other side of a [`Desk`].
-pub struct Requests([Receiver<Request>; 5]);
+pub struct Requests([Receiver<Request>; 6]);
 
 impl Requests {
     pub fn oldest_of_each_kind(&self) -> Vec<Request> {

@@ -23,8 +23,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use basin_reading::{
-    Epoch, GroupKey, Member, NodeKey, Nonce, Outcome, Roster, Score, SignedPage, SignedPresent,
-    SignedReport, SignedVoucher,
+    ChallengeAnswer, Epoch, GroupKey, Member, NodeKey, Nonce, Outcome, Roster, Score, SignedPage,
+    SignedPresent, SignedReport, SignedVoucher, Signers,
 };
 pub use basin_reputation::Review;
 use bytes::Bytes;
@@ -130,6 +130,8 @@ pub enum Event {
     Wanted(Epoch),
     /// The server has a question about the present. Each witness's answer is an [`Action::Answered`].
     Asked(Nonce),
+    /// The nonce that stands for all the server's clients who wait for this kind of answer, if any do (P5).
+    Challenged(Signers, Option<Nonce>),
     /// A client of a station waits for the open epoch's reports. They come as [`Action::Reports`].
     ReportsWanted,
     /// This machine's operator says that its wall clock is right, though it has jumped (T2).
@@ -198,6 +200,8 @@ pub enum Action {
     Publish(Publication),
     /// A witness's verified answer to the nonce of the last [`Event::Asked`].
     Answered(Nonce, SignedPresent),
+    /// A verified answer to this nonce, which may be that of an [`Event::Challenged`].
+    ChallengeAnswered(Nonce, ChallengeAnswer),
     /// Talk to these from now on.
     Peers(Vec<Peer>),
     /// This node has done what no honest one does.

@@ -7,9 +7,13 @@
 extern crate alloc;
 
 #[cfg(feature = "roster")]
+mod batch;
+#[cfg(feature = "roster")]
 mod bracket;
 #[cfg(feature = "roster")]
 mod bulk;
+#[cfg(feature = "roster")]
+mod challenge;
 mod key;
 #[cfg(feature = "roster")]
 mod page;
@@ -33,9 +37,13 @@ mod scorecard;
 mod voucher;
 
 #[cfg(feature = "roster")]
+pub use batch::Batch;
+#[cfg(feature = "roster")]
 pub use bracket::{Bracket, Reported, Unconfirmed};
 #[cfg(feature = "roster")]
 pub use bulk::PreparedKey;
+#[cfg(feature = "roster")]
+pub use challenge::{Attestation, Challenge, ChallengeAnswer, Signers};
 pub use key::{BadKey, BadSignature, GroupKey, Signature};
 #[cfg(feature = "roster")]
 pub use page::{Page, SignedPage};

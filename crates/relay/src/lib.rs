@@ -15,6 +15,7 @@
 pub mod audit;
 pub mod bridge;
 mod budget;
+mod challenge;
 pub mod client;
 mod config;
 mod daemon;

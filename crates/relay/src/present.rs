@@ -10,7 +10,7 @@ use std::time::Duration;
 use basin_archive::dates::http_date_ms;
 use basin_archive::since_boot;
 use basin_archive::wire::PresentJson;
-use basin_reading::{Nonce, SignedPresent};
+use basin_reading::{Nonce, SignedPresent, Signers};
 use futures_util::future::join_all;
 use hyper::header::DATE;
 use tokio::time::{sleep, timeout};
@@ -23,7 +23,13 @@ const DATES_EVERY: Duration = Duration::from_secs(5);
 /// A `Date` is rounded down to the second, and a server reuses it for a second.
 const DATE_LAG_MS: u64 = 2000;
 
+/// Carries the server's questions and its challenges.
 pub async fn run(reach: Arc<Reach>) {
+    let challenges = Signers::BOTH.map(|by| crate::challenge::run(&reach, by));
+    tokio::join!(carry_questions(reach.clone()), join_all(challenges));
+}
+
+async fn carry_questions(reach: Arc<Reach>) {
     let (mut question, favourite) = (reach.archive.question(), Mutex::new(None));
     while let Ok(Some(nonce)) = question.wait_for(Option::is_some).await.map(|it| *it) {
         let ask_all = async {

@@ -10,7 +10,7 @@ use basin_protocol::durability::Needs;
 use basin_protocol::machine::Label;
 use basin_protocol::report::KeyReport;
 use basin_protocol::{Action, Event, Identity, Lane, Machine, Now, Role, Setup, Status};
-use basin_reading::{Epoch, GroupKey, Member, NodeKey, Outcome, SignedPresent};
+use basin_reading::{ChallengeAnswer, Epoch, GroupKey, Member, NodeKey, Outcome, SignedPresent};
 use bytes::Bytes;
 
 use super::disk::Write;
@@ -47,6 +47,8 @@ pub struct Node {
     pub rulings: Vec<Result<(), String>>,
     /// What the witnesses have answered it about the present.
     pub answers: Vec<SignedPresent>,
+    /// The answers to its server's challenges, oldest first.
+    pub challenge_answers: Vec<ChallengeAnswer>,
     /// The newest roster that it has ever known.
     pub(super) generation: u64,
     pub(super) program: Program,
@@ -129,6 +131,7 @@ impl Node {
             generation: 0,
             rulings: Vec::new(),
             answers: Vec::new(),
+            challenge_answers: Vec::new(),
             program,
             gauge,
             clock_offset_ms: 0,

@@ -12,7 +12,7 @@ use basin_protocol::roster::{KnownRoster, Rosters};
 use basin_protocol::statement::Signed;
 use basin_protocol::{Event, Identity};
 use basin_reading::{
-    Epoch, GroupKey, Member, NodeKey, Nonce, Outcome, ReachId, Roster, Schedule, Settings,
+    Epoch, GroupKey, Member, NodeKey, Nonce, Outcome, ReachId, Roster, Schedule, Settings, Signers,
 };
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
@@ -243,6 +243,11 @@ impl World {
     /// Has a node ask the witnesses, as its server would. The answers gather in [`Node::answers`].
     pub fn ask_the_present(&mut self, id: NodeId, nonce: Nonce) {
         self.handle(id, Event::Asked(nonce));
+    }
+
+    /// Gives a node its server's challenge. The answers gather in [`Node::challenge_answers`].
+    pub fn challenge(&mut self, id: NodeId, by: Signers, nonce: Option<Nonce>) {
+        self.handle(id, Event::Challenged(by, nonce));
     }
 
     /// Hands in an order. `None` if the node is down or paused, and gave no ruling.

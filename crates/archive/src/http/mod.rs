@@ -34,7 +34,7 @@ use axum::Router;
 use axum::http::StatusCode;
 use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post};
-use basin_reading::{Epoch, Nonce, ReachId};
+use basin_reading::{Epoch, Nonce, ReachId, Signers};
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot};
 
@@ -64,6 +64,9 @@ pub enum Request {
     Wanted(Epoch),
     /// Put this nonce to the witnesses, and give their answers to [`Archive::record_answer`].
     Present(Nonce),
+    /// Put this challenge to the witnesses in place of the last, and give the answer to
+    /// [`Archive::record_challenge_answer`]. `None` if no client waits any more.
+    Challenge(Signers, Option<Nonce>),
     /// A subscriber of a station waits for reports. Ask a witness for those of the open epoch.
     Reports,
     /// Publish a status with fresh details.
@@ -247,6 +250,7 @@ fn router(api: Arc<Api>, further_routes: Router) -> Router {
         .route("/v1/reaches/{reach}/key.pem", get(outcomes::key))
         .route("/v1/reaches/{reach}/roster", get(present::roster))
         .route("/v1/reaches/{reach}/present", get(present::answers))
+        .route("/v1/reaches/{reach}/challenge", get(present::challenge))
         .route("/v1/reaches/{reach}/latest", get(outcomes::latest))
         .route("/v1/reaches/{reach}/epochs", get(outcomes::range))
         .route("/v1/reaches/{reach}/epochs/{epoch}", get(outcomes::one))

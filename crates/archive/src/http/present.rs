@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::http::{HeaderMap, StatusCode};
-use basin_reading::Nonce;
+use basin_reading::{Nonce, Signers};
 use futures_util::future::join_all;
 use serde::Deserialize;
 
@@ -11,7 +11,7 @@ use super::deferring::ONLY_IF_CURRENT;
 use super::outcomes::require_current;
 use super::{Api, Request};
 use crate::Archive;
-use crate::wire::{PresentJson, RosterJson, text};
+use crate::wire::{ChallengeJson, PresentJson, RosterJson, text};
 
 /// Runs every reach's rounds, and hands their nonces to the owner.
 pub async fn run(api: &Api, archives: &[Archive]) {
@@ -24,7 +24,12 @@ pub async fn run(api: &Api, archives: &[Archive]) {
                 }
             }
         };
-        tokio::join!(archive.run_rounds(api.round_interval), hand_over)
+        let pools = Signers::BOTH.map(|by| {
+            archive.pool_challenges(by, move |nonce| {
+                api.ask_owner(archive.reach(), Request::Challenge(by, nonce));
+            })
+        });
+        tokio::join!(archive.run_rounds(api.round_interval), hand_over, join_all(pools))
     };
     join_all(archives.iter().map(of_reach)).await;
 }
@@ -54,4 +59,18 @@ pub async fn answers(Reach(archive): Reach, Params(question): Params<Question>) 
         return Err(Refusal::unavailable("no witness has answered this server"));
     }
     Ok(Cache::Never.on(Json(Vec::from_iter(answers.into_iter().map(PresentJson::from)))))
+}
+
+#[derive(Deserialize)]
+pub struct Challenge {
+    #[serde(with = "text")]
+    nonce: Nonce,
+    #[serde(default)]
+    by: Signers,
+}
+
+/// An answer that does not come is `null` and no error, or a cache would hold it against this server.
+pub async fn challenge(Reach(archive): Reach, Params(challenge): Params<Challenge>) -> Answer {
+    let answer = archive.answer_challenge(challenge.by, challenge.nonce).await;
+    Ok(Cache::Never.on(Json(answer.map(ChallengeJson::from))))
 }

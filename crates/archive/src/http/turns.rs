@@ -19,10 +19,11 @@ use super::progress::Progress;
 use super::shared::is_shared;
 use super::{Api, Origin};
 
-const PROMPT_ROUTES: [&str; 6] = [
+const PROMPT_ROUTES: [&str; 7] = [
     "/v1/reaches/{reach}/latest",
     "/v1/reaches/{reach}/stream",
     "/v1/reaches/{reach}/present",
+    "/v1/reaches/{reach}/challenge",
     "/v1/reaches/{reach}/voucher",
     "/v1/reaches/{reach}/key.pem",
     "/v1/stream",

@@ -9,7 +9,6 @@
 //! next. The archive's owner carries the round's nonce to the witnesses, and checks their signatures.
 
 mod answers;
-mod batch;
 mod clock;
 
 use std::sync::atomic::AtomicBool;
@@ -17,14 +16,13 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use basin_reading::{Epoch, NodeKey, Nonce, SignedPresent};
+use basin_reading::{Batch, Epoch, NodeKey, Nonce, SignedPresent};
 use rand_core::{OsRng, RngCore};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::answers::Confirmed;
 use self::answers::{Answers, CLOCKS_AGREE_MS};
-use self::batch::Batch;
 use self::clock::Clock;
 pub use self::clock::since_boot;
 use crate::{Archive, lock};

@@ -4,6 +4,7 @@ use basin_reading::NodeKey;
 
 use super::{Node, Turn};
 use crate::board::{Asker, MAX_NAMES};
+use crate::challenge;
 use crate::history::Message::{Fetch, FetchOutcomes};
 use crate::keys::Repair;
 use crate::log;
@@ -87,6 +88,7 @@ impl Node {
             }
             Message::Hello(_)
             | Message::Survey(_)
+            | Message::Challenge(challenge::Message::AskWord(..))
             | Message::AskReports { .. }
             | Message::Repair(Repair::Ask(_))
             | Message::History(Fetch(_) | FetchOutcomes(_))

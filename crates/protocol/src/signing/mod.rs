@@ -17,7 +17,7 @@ mod signer;
 #[cfg(test)]
 mod tests;
 
-use basin_reading::{Epoch, Page, Voucher};
+use basin_reading::{Challenge, Epoch, Nonce, Page, ReachId, Voucher};
 use basin_threshold::{Commitment, NonceName, Request, SignatureShare};
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,8 @@ pub enum Topic {
     Page(Epoch),
     /// The voucher of the roster with this digest.
     Voucher(Digest),
+    /// The clients' pooled nonces, in this epoch.
+    Challenge(Nonce, Epoch),
 }
 
 /// S1: a text that the group key may sign.
@@ -63,6 +65,12 @@ impl Subject {
     /// The voucher must be made from the node's own roster in force (S6).
     pub fn voucher(voucher: &Voucher) -> Self {
         Self { topic: Topic::Voucher(Digest(voucher.roster)), text: voucher.message().into_bytes() }
+    }
+
+    /// The challenge must name the node's own epoch and roster (P5).
+    pub fn challenge(reach: ReachId, challenge: &Challenge) -> Self {
+        let text = challenge.message(reach).into_bytes();
+        Self { topic: Topic::Challenge(challenge.nonce, challenge.epoch), text }
     }
 
     pub fn topic(&self) -> Topic {

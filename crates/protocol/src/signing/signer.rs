@@ -90,7 +90,9 @@ impl Signer {
         // Enough for liars to spoil all that they can, on several sharings or topics at once.
         let (given, more) = match subject.topic {
             Topic::Reading(_) => (&mut channel.shares, 0),
-            Topic::Page(_) | Topic::Voucher(_) => (&mut channel.page_shares, MAX_BLANKS_AN_EPOCH),
+            Topic::Page(_) | Topic::Voucher(_) | Topic::Challenge(..) => {
+                (&mut channel.page_shares, MAX_BLANKS_AN_EPOCH)
+            }
         };
         if *given >= 4 * sharing.threshold() + more {
             return Ok(None);

@@ -158,6 +158,7 @@ impl Station {
                     view.ledger.outcome(epoch).is_none() && (is_recent(epoch) || has_a_level)
                 }
                 Topic::Page(epoch) => view.ledger.page(epoch).is_none(),
+                Topic::Challenge(_, epoch) => is_recent(epoch),
                 Topic::Voucher(roster) => view.known.rosters.at(view.epoch()).scope == roster,
             };
             is_open && view.known.peers.contains_key(coordinator)

@@ -3,6 +3,7 @@
 use basin_reading::{Epoch, Outcome};
 
 use super::{Station, is_signable};
+use crate::challenge;
 use crate::history::Learned;
 use crate::pages;
 use crate::signing::{Subject, Topic};
@@ -32,6 +33,10 @@ impl Station {
         let subject = match topic {
             Topic::Reading(epoch) => return self.consent_to_a_reading(view, epoch, level_mm),
             Topic::Page(first_epoch) => self.true_page(view, first_epoch),
+            Topic::Challenge(nonce, epoch) => {
+                challenge::own(&view.known.rosters, view.epoch(), (nonce, epoch))
+                    .map(|own| Subject::challenge(view.known.rosters.charter().reach, &own))
+            }
             Topic::Voucher(_) => Some(voucher::subject(&view.known.rosters, view.now.unix_ms))
                 .filter(|own| own.topic() == topic),
         };

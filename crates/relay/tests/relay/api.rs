@@ -337,7 +337,7 @@ async fn the_owner_fetches_what_is_wanted_and_rules_on_orders() {
     let mut node = keyed_node(&group, 3);
     let (archive, signer) = (node.archive.clone(), group.clone());
     let owner = move |_, request| match request {
-        Request::Present(_) | Request::Reports | Request::Status => {}
+        Request::Present(_) | Request::Challenge(..) | Request::Reports | Request::Status => {}
         Request::Wanted(epoch) => drop(archive.record(&[signer.reading(epoch)]).unwrap()),
         Request::Order { bytes, ruling } => match &bytes[..] {
             b"good" => ruling.give(Ok(())),

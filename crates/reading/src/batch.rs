@@ -1,6 +1,8 @@
-//! Many clients' nonces as one, so that a witness signs once for all of them.
+//! Many clients' nonces as one, so that one signature serves all of them.
 
-use basin_reading::Nonce;
+use alloc::vec::Vec;
+
+use crate::Nonce;
 
 /// A hash tree, from the nonces up to a last level that holds only the root.
 pub struct Batch(Vec<Vec<Nonce>>);
@@ -12,7 +14,7 @@ impl Batch {
         let above = |level: &Vec<Nonce>| {
             (level.len() > 1).then(|| level.chunks(2).filter_map(join).collect())
         };
-        Self(std::iter::successors(Some(clients.chain([own]).collect()), above).collect())
+        Self(core::iter::successors(Some(clients.chain([own]).collect()), above).collect())
     }
 
     pub fn root(&self) -> Nonce {

@@ -1,0 +1,97 @@
+//! The reach's answer to a client's challenge (P5).
+
+use basin_adversary::liar::Strategy;
+use basin_adversary::sim::{NodeId, Plan, Role, World};
+use basin_protocol::challenge::{self, EPOCHS_PER_ANSWER, SAVED_ANSWERS};
+use basin_protocol::signing::{Call, Topic};
+use basin_protocol::wire::{Message, ToStation, ToWitness};
+use basin_reading::{ChallengeAnswer, Nonce, Signers};
+
+/// Asks anew in each epoch, as a dam does, and returns the first answer.
+fn ask(world: &mut World, id: NodeId, by: Signers, epochs: u64) -> Option<ChallengeAnswer> {
+    let nonce = Nonce(std::array::from_fn(|at| world.now_ms().to_le_bytes()[at % 8]));
+    let (asked_in, period_ms) = (world.epoch(), world.charter.schedule.period_ms);
+    let is_answered = (0..epochs).any(|_| {
+        world.challenge(id, by, Some(nonce));
+        world.run_until(period_ms, |it| !it.node(id).challenge_answers.is_empty())
+    });
+    world.challenge(id, by, None);
+    let answer = world.node_mut(id).challenge_answers.pop().filter(|_| is_answered)?;
+    let (roster, key) = (world.roster(), world.key().unwrap());
+    answer.verify((roster.reach, &key), roster.stations.iter().map(|it| it.key), nonce).unwrap();
+    assert_eq!((answer.signers(), answer.roster), (by, roster.scope.0));
+    assert!((asked_in..=world.epoch()).contains(&answer.epoch));
+    Some(answer)
+}
+
+#[test]
+fn p5_fourteen_liars_and_a_witness_block_no_answer() {
+    let mut world = World::signing(Plan::of(30, 5));
+    let witnesses = world.founding_witnesses();
+    let gang = Vec::from_iter((0..14).chain([witnesses[0]]));
+    world.form_gang(&gang, Strategy::StallSigning);
+    for (asker, by) in [(20, Signers::Key), (witnesses[1], Signers::Key), (21, Signers::Stations)] {
+        assert!(ask(&mut world, asker, by, 3).is_some());
+    }
+    world.assert_promises_kept();
+}
+
+#[test]
+fn p5_the_key_answers_in_a_reach_that_misses_its_epochs() {
+    let mut world = World::signing(Plan::of(7, 5));
+    world.founding_witnesses()[..2].iter().for_each(|id| world.crash(*id));
+    world.run_epochs(2);
+    let answer = ask(&mut world, 0, Signers::Key, 4).unwrap();
+    assert_eq!(world.level_mm(answer.epoch), None);
+}
+
+#[test]
+fn p5_stations_that_are_too_few_to_sign_answer_by_their_own_keys() {
+    let mut world = World::signing(Plan::of(8, 4));
+    (4..8).for_each(|id| world.crash(id));
+    assert_eq!(ask(&mut world, 0, Signers::Key, 3), None);
+    assert!(ask(&mut world, 0, Signers::Stations, 2).is_some());
+    world.crash(3);
+    assert_eq!(ask(&mut world, 0, Signers::Stations, 3), None);
+}
+
+#[test]
+fn p5_a_flood_is_rationed_and_keeps_no_other_client_from_its_answer() {
+    let mut world = World::signing(Plan::of(5, 4));
+    let (epochs, stranger) = (6 * EPOCHS_PER_ANSWER, world.ids(Role::Witness)[0]);
+    for number in 0..epochs {
+        world.challenge(stranger, Signers::Key, Some(Nonce([number as u8; 32])));
+        world.challenge(0, Signers::Key, Some(Nonce([255; 32])));
+        world.run_epochs(1);
+    }
+    let answers = [stranger, 0].map(|id| world.node(id).challenge_answers.len() as u64);
+    assert_eq!(answers[0], answers[1]);
+    assert!((4..=6).contains(&(answers[0] - 4 * SAVED_ANSWERS)), "{answers:?}");
+    world.assert_promises_kept();
+}
+
+#[test]
+fn p5_a_station_answers_for_no_epoch_but_the_open_one_and_the_last() {
+    let mut world = World::signing(Plan::of(5, 4));
+    let witness = world.founding_witnesses()[0];
+    let now = world.run_to_turn_of(witness);
+    world.run_to_ms(world.charter.schedule.tick_ms(now) + world.charter.schedule.period_ms / 2);
+    let sharing = world.sharings().last().unwrap().id.slot;
+    let answers = world.tap(|_, message| match message {
+        Message::Challenge(challenge::Message::Word(_)) => Some(()),
+        Message::ToWitness(ToWitness::Signing(it)) => {
+            matches!(it.topic, Topic::Challenge(..)).then_some(())
+        }
+        _ => None,
+    });
+    for (epoch, expected) in [(now - 2, 0), (now + 1, 0), (now - 1, 2), (now, 2)] {
+        let nonce = Nonce([1; 32]);
+        let call = Call { topic: Topic::Challenge(nonce, epoch), sharing, attempt: None };
+        let word = Message::Challenge(challenge::Message::AskWord(nonce, epoch));
+        for message in [Message::ToStation(ToStation::Signing { permit: None, call }), word] {
+            world.inject(witness, 0, message.encode());
+        }
+        world.run_for_ms(2 * world.delta_ms());
+        assert_eq!(answers.take().len(), expected, "{epoch} in {now}");
+    }
+}
