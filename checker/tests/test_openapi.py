@@ -43,6 +43,8 @@ def schemathesis(directory: Path, server: str, config: str, *options: str) -> No
     # Streams never end, so they are left to the checker's own judge.
     argv = [Path(sys.executable).with_name("schemathesis"), "run", DESCRIPTION]
     argv += [f"--url=http://{server}", "--exclude-tag=streams", "--checks=all", "--seed=1"]
+    # A challenge waits for an epoch or two, and is left to interop/test_challenge.py.
+    argv += ["--exclude-operation-id=challengeTheStations"]
     done = subprocess.run([*argv, *options], cwd=directory, capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
 
