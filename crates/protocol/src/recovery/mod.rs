@@ -273,8 +273,11 @@ impl Recovery {
                 |it: &NodeKey| self.greeting.late_answer(it).is_some_and(|it| !it.has_any_of(span));
             // As for the log, so many include an honest witness of any quorum. Without that, two that
             // have forgotten would wait for each other, and an open epoch would stop the reach.
-            let are_enough =
-                at.others(roster).filter(remembers).count() >= roster.witness_quorum().reassuring();
+            // The lost lock may have been made under the roster before (R3), whose quorum is another.
+            let before = roster.generation.checked_sub(1).and_then(|it| at.rosters.get(it));
+            let are_enough = before.into_iter().chain([roster]).all(|it| {
+                at.others(it).filter(remembers).count() >= it.witness_quorum().reassuring()
+            });
             let awaited = at.others(roster).filter(|_| !are_enough);
             for piece in self.greeting.remembered_by_all(awaited, span).runs() {
                 self.lacking.clear(piece.span);
