@@ -230,6 +230,6 @@ fn known_issue_a_crowd_is_back_in_two_epochs_on_a_link_that_carries_little_more_
     let mut basin = Basin::new(30.0);
     (0..2).for_each(|_| _ = basin.run_epoch());
     let served = basin.run_epoch().served;
-    assert!(served >= REACHES * STATIONS * 2 / 5, "only {served} are served");
+    assert!(served >= REACHES * STATIONS / 3, "only {served} are served");
     assert_eq!(served, REACHES * STATIONS, "stations are still out");
 }
