@@ -420,6 +420,8 @@ fn k8_a_dead_witness_is_replaced_but_not_released_and_the_pages_go_on() {
         Stopped::spawn(command)
     });
     signs_anew(&rig, "relay1");
+    // They have restarted beside a dead one, so only their keepers can make them sure of the log (C7).
+    ["w2", "w3"].iter().for_each(|name| _ = rig.ok(&format!("vouch b/nodes/{name}/config.toml")));
 
     let swap = "swap b --out w4 --in w5";
     let shown = told(&rig, swap);
