@@ -72,14 +72,21 @@ impl Given {
         let theirs = peers.iter().flat_map(|it| &it.warnings);
         let mut owed = Vec::from_iter(theirs.filter(is_owed).map(|it| it.heading.clone()));
         // It names them all, since it may push the message that has ended another out of the feed.
-        if owed.iter().any(|it| !self.alerts.iter().any(|by| by.references.contains(it))) {
+        let ended = self.alerts.iter().flat_map(|it| &it.references);
+        if owed.iter().any(|it| !ended.clone().any(|ended| reference(ended) == reference(it))) {
             if fall.is_warning() {
                 owed.extend(fall.references.iter().chain([fall.heading()]).cloned());
             }
-            owed.sort_by_cached_key(|it| (it.sent_ms, it.name.clone()));
-            owed.dedup();
+            owed.sort_by(|one, other| reference(one).cmp(&reference(other)));
+            owed.dedup_by(|one, other| reference(one) == reference(other));
             let stages = if fall.is_warning() { stages } else { [None; 2] };
             self.give(settings.write(at.dates(), fall.reading, stages, owed), at);
         }
     }
+}
+
+/// What a reference shows of a message. Its time is in whole seconds, so two relays that write
+/// within one second can give the same message.
+fn reference(heading: &Heading) -> (u64, &str) {
+    (heading.sent_ms / 1000, &heading.name)
 }

@@ -222,6 +222,35 @@ fn a_warning_is_renewed_each_half_hour_alike_at_every_relay_with_or_without_read
 }
 
 #[test]
+fn a_warning_that_two_relays_write_within_a_second_is_ended_once() {
+    let mut relays = [Relay::new(), Relay::new()];
+    for (relay, lag_ms) in relays.iter_mut().zip([0, 300]) {
+        relay.learn(19..20, MAJOR_MM);
+        for ms in [1000, 6000, 11_000] {
+            relay.watcher.step(time_ms(19) + ms + lag_ms, ms);
+        }
+        relay.uptime_ms = 60_000;
+    }
+    let [relay, peer] = &mut relays;
+    assert!(
+        relay
+            .watcher
+            .given
+            .documents()
+            .map(|it| &it.xml)
+            .eq([&peer.watcher.given.alerts[0].document.xml])
+    );
+    relay.watcher.peers = vec![Default::default()];
+    relay.watcher.peers[0].note(peer.watcher.given.standing_warning());
+    for (minute, level_mm) in [(20, 5000), (21, CALM_MM)] {
+        relay.learn(minute..minute + 1, level_mm);
+        relay.run(minute);
+    }
+    let titles = Vec::from_iter(relay.watcher.given.documents().map(|it| &*it.title));
+    assert_eq!(titles, [MAJOR, "Mill Bridge: down to Flood", "Mill Bridge: all clear"]);
+}
+
+#[test]
 fn a_new_relay_ends_the_warning_of_a_flood_that_is_days_old() {
     let (mut relays, mut consumer) =
         ([Relay::steady(5000), Relay::steady(5000)], Consumer::default());
