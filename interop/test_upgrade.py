@@ -7,6 +7,9 @@ flood: every witness holds a lock, two the permit, and a warning stands. `format
 2a0b0f1's and `format-7` is 689981e's, killed likewise. So are `format-8`, commit 5c9e514's, and
 `format-9`, commit b1cb535's, whose reaches have tables and a datum. `history` in a fixture is that
 build's export, and `feed` its alerts. Its keys guard nothing.
+
+`format-9-stages` is commit 433fbe22's, with no swap or page. Its relay has converted the flood
+stages to a datum, a warning stands, and `orders` wait for a fifth witness, which was off.
 """
 
 import itertools
@@ -227,6 +230,37 @@ def test_a_warning_that_stood_at_the_upgrade_is_carried_on_or_ended(
     assert name == "floods@example.org,basin-r01-1799396076,2027-01-08T08:14:36-00:00"
     references, expires = fields(new[0], "references", "expires")
     assert name in references.split() and expires
+
+
+@pytest.mark.parametrize("basin", ["format-9-stages"], indirect=True)
+def test_converted_stages_and_a_waiting_order_outlast_the_upgrade(basin, tmp_path):
+    stopped_s = json.loads((basin.directory / "history").read_text().splitlines()[-1])["epoch"]
+    old = {it.id for it in feedparser.parse((basin.directory / "feed").read_text()).entries}
+
+    def entries() -> list:
+        return feedparser.parse(get(basin.url("/alerts.atom"))).entries
+
+    def stages_mm() -> dict:
+        datums = get_json(basin.url("/v1/reaches/r01/stages"))["datums"]
+        return {it["datum"]: [stage["level_mm"] for stage in it["stages"]] for it in datums}
+
+    clock = Clock(tmp_path, round(stopped_s + OUTAGE_S - time.time()))
+    with tcp_gauge(3800) as gauge, clock.for_new_processes():
+        basin.use_sensor(gauge.sensor())
+        basin.command("up", "--detach")
+        basin.reread_cluster()
+        send = BASIN, "order", "send", basin.directory / "orders", f"--dir={basin.directory}"
+        subprocess.run(send, check=True)
+        assert basin.roster("w5")["generation"] == 2
+        assert {it.id for it in entries()} == old
+
+        # The conversion is done once, so the second start goes by what the first has saved.
+        basin.kill("relay1")
+        basin.start("relay1")
+        assert wait_for("its stages", stages_mm) == {None: [3700, 4500], "NAVD88": [103700, 104500]}
+        for stage_mm, title in (4500, "Reach: Severe"), (3000, "Reach: all clear"):
+            gauge.registers = [stage_mm]
+            wait_for(title, lambda title=title: entries()[0].title == title)
 
 
 def test_a_dam_needs_only_its_old_key_to_follow_an_upgraded_basin(basin, tmp_path):
