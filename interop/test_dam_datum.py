@@ -5,10 +5,10 @@ from pathlib import Path
 
 import pytest
 
-from support.dam import GOOD, OTHER_DATUM, run_dam
+from support.dam import GOOD, OTHER_DATUM, TIME_UNVERIFIED, run_dam
 from support.source import KEY_PEM, PERIOD_MS, SECRET, WITNESSES, ScriptedSource, epoch_now, reading
 from support.system import wait_for
-from support.witnesses import Witness, sign, voucher
+from support.witnesses import sign, voucher
 
 
 @pytest.mark.parametrize("fault", ["unwritable", "damaged", "cut short", "another key"])
@@ -62,16 +62,14 @@ def test_an_upgraded_dam_asks_for_the_datum_of_its_saved_voucher(
             dam.wait_until(quality=quality)
 
 
-def test_no_reading_waits_for_a_voucher_that_would_name_no_datum(tmp_path: Path) -> None:
-    """Servers of data format 8 give no roster's text, and name a roster before its date."""
-    with (
-        ScriptedSource([Witness() for _ in range(4)]) as source,
-        run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address]) as dam,
-    ):
-        source.send(reading(epoch_now() + 1, 3000))
-        taken = dam.wait_until(level_mm=3000).epoch
-        for witness in source.witnesses:
-            witness.generation = 1
-        wait_for("its epoch", lambda: epoch_now() >= taken)
-        source.send(reading(epoch_now() + 1, 4000))
-        dam.wait_until(level_mm=4000)
+def test_no_level_is_good_until_a_source_shows_the_rosters_text(tmp_path: Path) -> None:
+    with ScriptedSource() as source:
+        text = source.voucher.pop("roster_text")
+        with run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address]) as dam:
+            last = epoch_now() + 1
+            source.send(reading(last, 3000))
+            wait_for("its epoch", lambda: epoch_now() >= last)
+            assert dam.block().quality == TIME_UNVERIFIED
+            source.voucher["roster_text"] = text
+            source.send(reading(epoch_now() + 1, 4000))
+            dam.wait_until(quality=GOOD, level_mm=4000)

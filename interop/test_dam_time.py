@@ -8,9 +8,9 @@ import pytest
 from support.basin import small_basin
 from support.clock import Clock
 from support.dam import GOOD, MISSED, NO_READING, TIME_UNVERIFIED, run_dam
-from support.source import KEY_PEM, PERIOD_MS, WITNESSES, ScriptedSource, epoch_now, reading
+from support.source import KEY_PEM, PERIOD_MS, SECRET, WITNESSES, ScriptedSource, epoch_now, reading
 from support.system import get_json, wait_for
-from support.witnesses import Witness
+from support.witnesses import Witness, challenge_answer, voucher
 
 HOUR_S = 3600
 HOUR_EPOCHS = HOUR_S * 1000 // PERIOD_MS
@@ -83,11 +83,20 @@ def test_one_lying_witness_changes_nothing(tmp_path, lie_s):
         assert_good_with_its_true_age(dam, source)
 
 
-def test_a_thief_of_former_witnesses_keys_passes_off_no_old_level(tmp_path):
+@contextlib.contextmanager
+def thief_and_honest_source():
+    """The thief holds an old voucher and its witnesses' keys, and passes challenges on."""
     former = [Witness(-HOUR_S * 1000) for _ in range(4)]
-    with ScriptedSource(former) as thief, ScriptedSource(generation=8) as honest:
+    with ScriptedSource(former) as thief, ScriptedSource() as honest:
+        honest.voucher = voucher(SECRET, PERIOD_MS, 8, WITNESSES, "generation 8\n")
+        roster = honest.voucher["roster"]
+        thief.challenge_answer = lambda nonce: challenge_answer(SECRET, nonce, epoch_now(), roster)
+        yield thief, honest
+
+
+def test_a_thief_of_former_witnesses_keys_passes_off_no_old_level(tmp_path):
+    with thief_and_honest_source() as (thief, honest):
         honest.voucher_delay_s = 0.7
-        # At the second start only the saved voucher stands in its way.
         for sources in [thief.address, honest.address], [thief.address]:
             replay_an_hour_late(thief)
             with run_dam(tmp_path, KEY_PEM, PERIOD_MS, sources) as dam:
@@ -96,23 +105,14 @@ def test_a_thief_of_former_witnesses_keys_passes_off_no_old_level(tmp_path):
                     assert_good_with_its_true_age(dam, honest)
 
 
-class Misled(Exception):
-    """The dam has shown an old level as good."""
-
-
-@pytest.mark.xfail(strict=True, raises=Misled, reason="it hears what it would have an hour ago")
-def test_known_issue_a_dam_that_has_only_ever_heard_the_thief_is_not_misled(tmp_path):
-    former = [Witness(-HOUR_S * 1000) for _ in range(4)]
-    with ScriptedSource(former) as thief, ScriptedSource(generation=8) as honest:
-        voucher, honest.voucher = honest.voucher, {}
+def test_a_dam_that_has_only_ever_heard_the_thief_is_not_misled(tmp_path):
+    with thief_and_honest_source() as (thief, honest):
+        current, honest.voucher = honest.voucher, {}
         with run_dam(tmp_path, KEY_PEM, PERIOD_MS, [thief.address, honest.address]) as dam:
             replay_an_hour_late(thief)
-            dam.wait_until(level_mm=1)
-            shown = qualities(dam, 3)
-            honest.voucher = voucher
+            assert qualities(dam, 3) == {TIME_UNVERIFIED}
+            honest.voucher = current
             assert_good_with_its_true_age(dam, honest)
-    if GOOD in shown:
-        raise Misled
 
 
 def test_a_dam_stays_good_while_every_witness_that_it_knew_is_replaced(tmp_path, capfd):

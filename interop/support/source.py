@@ -12,7 +12,7 @@ from basincheck.reading import SIGNED, Outcome
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
-from .witnesses import Witness, reports, voucher
+from .witnesses import Witness, challenge_answer, reports, voucher
 
 PERIOD_MS = 2000
 WITNESSES = [Witness() for _ in range(4)]
@@ -58,6 +58,10 @@ class ScriptedSource(ThreadingHTTPServer):
     def answers(self, nonce: str) -> list[dict]:
         return [witness.answer(nonce) for witness in self.witnesses]
 
+    def challenge_answer(self, nonce: str) -> dict | None:
+        roster = self.voucher.get("roster")
+        return challenge_answer(SECRET, nonce, epoch_now(), roster) if roster else None
+
     def __exit__(self, *_):
         self.closing.set()
         self.shutdown()
@@ -75,6 +79,8 @@ class _Stream(BaseHTTPRequestHandler):
             return self.answer({"roster_text": text})
         if nonce := self.path.partition("/present?nonce=")[2]:
             return self.answer(self.server.answers(nonce))
+        if asked := re.search(r"/challenge\?nonce=(\w+)&by=key", self.path):
+            return self.answer(self.server.challenge_answer(asked[1]))
         if not self.path.endswith("/stream"):
             return self.send_error(404)
         sent = 0
@@ -90,7 +96,7 @@ class _Stream(BaseHTTPRequestHandler):
                     self.write(outcome)
                     sent += 1
 
-    def answer(self, body: dict | list) -> None:
+    def answer(self, body: dict | list | None) -> None:
         with contextlib.suppress(ConnectionError):
             self.send_response(200)
             self.end_headers()

@@ -44,6 +44,12 @@ def reports(epoch: int, level_mm: int, scale: int = 0) -> list[Json]:
     return [said | {"station": name, "signature": sign(it, text)} for name, it in STATIONS.items()]
 
 
+def challenge_answer(group_key: Ed25519PrivateKey, nonce: str, epoch: int, roster: str) -> Json:
+    said: Json = {"epoch": epoch, "roster": roster}
+    text = ["basin challenge v1", "reach r01", f"nonce {nonce}", *lines_of(said)]
+    return said | {"path": [], "signature": sign(group_key, text)}
+
+
 def voucher(
     group_key: Ed25519PrivateKey,
     period_ms: int,
@@ -59,7 +65,7 @@ def voucher(
     members = [f"station {name} {key}" for name, key in stations.items()]
     members += [f"witness {name} {key}" for name, key in keys.items()]
     return fields | {
-        **({"roster_text": roster_text} if roster_text else {}),
+        "roster_text": roster_text,
         "stations": [{"name": name, "key": key} for name, key in stations.items()],
         "witnesses": [{"name": name, "key": key} for name, key in keys.items()],
         "signature": sign(group_key, ["basin voucher v1", *lines_of(fields), *members]),

@@ -4,13 +4,12 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use basin_archive::wire::{PresentJson, RosterTextJson};
-use basin_reading::{Nonce, SignedPresent, VouchedAnnex};
+use basin_reading::{SignedPresent, VouchedAnnex};
 use basin_relay::client::Client;
-use rand_core::{OsRng, RngCore};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::clock::Clocks;
+use crate::challenge::draw_a_nonce;
 use crate::datum::Generations;
 use crate::source::{News, Source};
 use crate::time::Answers;
@@ -76,8 +75,7 @@ impl Source {
     }
 
     async fn fetch_answers(&self, client: &Client) -> Result<(Answers, Generations)> {
-        let (asked_ms, mut nonce) = (Clocks::read().up_ms, Nonce([0; 32]));
-        OsRng.fill_bytes(&mut nonce.0);
+        let (asked_ms, nonce) = draw_a_nonce();
         let path = self.path(&format!("present?nonce={nonce}"));
         let answers: Vec<PresentJson> = client.get_json(&self.address, &path).await?;
         let genuine = (answers.into_iter().take(MAX_ANSWERS).map(SignedPresent::from))

@@ -183,6 +183,12 @@ impl Dam {
                     reach.doubts.send_replace(());
                 }
             }
+            News::Challenge(answered) => {
+                if reach.guard.offer_answer(&answered) {
+                    let by = answered.answer.signers().name();
+                    tracing::info!(reach = %reach.pin.reach, by, source, "the challenge is answered");
+                }
+            }
             News::Witnesses { voucher, answers } => {
                 voucher
                     .iter()

@@ -81,14 +81,6 @@ impl KeptDatum {
         })
     }
 
-    /// A source has just given a voucher without its roster. While no source has done better, the next voucher
-    /// would name no datum either, so no reading waits for that.
-    pub fn hear_a_bare_voucher(&mut self, up_ms: u64) {
-        if self.vouched.is_none() {
-            self.confirmed_ms = self.confirmed_ms.max(Some(up_ms));
-        }
-    }
-
     pub fn hear(&mut self, voucher: &Voucher, Generations { asked_ms, by_witness }: &Generations) {
         let quorum = WitnessQuorum::of(voucher.witnesses.len());
         let told = voucher.witnesses.iter().filter_map(|(_, key)| by_witness.get(key));

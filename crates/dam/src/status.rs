@@ -4,8 +4,9 @@
 //! looked at: a liar could spoil good readings with it, and an honest one comes no sooner than that
 //! deadline does.
 
-use basin_reading::{Bracket, Epoch, ReachId, Reading, SignedReading};
+use basin_reading::{Bracket, Epoch, ReachId, Reading, SignedReading, Signers};
 
+use crate::challenge::Standing;
 use crate::clock::Clocks;
 use crate::time::Time;
 
@@ -19,7 +20,7 @@ pub enum Quality {
     Missed = 2,
     /// Two different readings of one epoch were signed.
     Conflict = 3,
-    /// Too few witnesses have told the time, so the age of a level is not known.
+    /// The dam's challenge is unanswered, or too few witnesses have told the time, so the age of a level is not known.
     TimeUnverified = 4,
     /// The reach's levels are measured from another datum than the dam keeps to.
     OtherDatum = 5,
@@ -127,6 +128,7 @@ pub struct Status {
     /// Known whenever the time is.
     pub period_ms: Option<u64>,
     pub time: Time,
+    pub standing: Standing,
     /// The newest reading that the dam has accepted, whatever its bound.
     pub held: Option<Arrival>,
     pub good: Option<Good>,
@@ -147,6 +149,11 @@ pub struct Status {
 }
 
 impl Status {
+    /// Whether the dam should challenge the reach. It needs the period to know how long to wait.
+    pub fn wants(&self, by: Signers) -> bool {
+        self.period_ms.is_some() && self.standing.wants(by)
+    }
+
     pub fn quality(&self, clocks: Clocks) -> Quality {
         self.shown(clocks).0
     }

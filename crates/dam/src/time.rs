@@ -6,8 +6,9 @@
 //! delay, and cannot lower it. Of four witnesses, the dam goes by the second lowest bound: one liar
 //! cannot lower that, and two honest answers keep it tight.
 //!
-//! Two liars can lower it. So the dam also keeps a *floor*: the tick of a reading that it has accepted,
-//! plus the time that its own clock has counted since. Only a quorum of witnesses can lower that.
+//! Two liars can lower it. So the dam also keeps a *floor*: the tick of a reading that it has accepted, or of the
+//! epoch in which its `challenge` was answered, plus the time that its own clock has counted since. No witness can
+//! lower that: only another answer does.
 
 use std::collections::BTreeMap;
 
@@ -61,20 +62,26 @@ pub struct Time {
 impl Time {
     /// Unix time, at the latest. `None` while it is unverified.
     pub fn now_ms(&self, clocks: Clocks) -> Option<u64> {
-        let bound = self.bound.filter(|_| !has_jumped(self.last_look, clocks))?;
+        let bound = self.bound.filter(|_| jump_ms(self.last_look, clocks).is_none())?;
         Some(bound.at(clocks.up_ms))
     }
 
-    /// Unix time, at the earliest. Before the first reading that is 0.
+    /// The same floor, but no time.
+    #[must_use]
+    pub fn unverified(self) -> Self {
+        Self { bound: None, ..self }
+    }
+
+    /// Unix time, at the earliest. Before the first answer that is 0.
     pub fn floor_ms(&self, clocks: Clocks) -> u64 {
         self.floor.map_or(0, |floor| floor.at(clocks.up_ms))
     }
 }
 
 /// A machine that was paused with all its clocks stopped shows it only when its wall clock is set forward.
-fn has_jumped(before: Clocks, after: Clocks) -> bool {
+fn jump_ms(before: Clocks, after: Clocks) -> Option<u64> {
     let passed_ms = after.up_ms.saturating_sub(before.up_ms);
-    after.wall_ms.saturating_sub(before.wall_ms) > passed_ms + JUMP_MS
+    after.wall_ms.saturating_sub(before.wall_ms).checked_sub(passed_ms).filter(|it| *it > JUMP_MS)
 }
 
 /// The checked answers to one nonce.
@@ -131,24 +138,30 @@ impl Bounds {
         self.floor = self.floor.into_iter().chain([new]).max_by_key(|it| it.at(up_ms));
     }
 
-    /// If a quorum of witnesses put the time below the floor, the reach's clocks have been set back.
-    fn lower_the_floor(&mut self) {
+    /// The time by a quorum of witnesses, if that is over `slack_ms` below the floor. Either they lie, or
+    /// the reach's clocks have been set back.
+    pub fn told_below_the_floor(&self, slack_ms: u64) -> Option<u64> {
         let up_ms = self.last_look.up_ms;
         let mut bounds =
             Vec::from_iter(self.witnesses.values().flatten().map(|it| it.tightest.at(up_ms)));
         bounds.sort_unstable();
-        if let Some(&time_ms) = bounds.get(self.quorum().settling().saturating_sub(1))
-            && let Some(floor) = self.floor.as_mut().filter(|it| time_ms < it.at(up_ms))
-        {
-            *floor = Floor { time_ms, up_ms };
-        }
+        let told_ms = *bounds.get(self.quorum().settling().saturating_sub(1))?;
+        (told_ms.saturating_add(slack_ms) < self.floor?.at(up_ms)).then_some(told_ms)
     }
 
-    /// The owner calls this before anything else, and several times a second.
-    pub fn look(&mut self, clocks: Clocks) {
-        if has_jumped(std::mem::replace(&mut self.last_look, clocks), clocks) {
-            self.void();
-        }
+    /// The stations have just signed that this tick has come. The floor goes down only as far as
+    /// both they and a quorum of witnesses put the time.
+    pub fn set_the_floor(&mut self, tick_ms: u64) {
+        let up_ms = self.last_look.up_ms;
+        let floor_ms = self.floor.map_or(0, |it| it.at(up_ms));
+        let time_ms = self.told_below_the_floor(0).unwrap_or(floor_ms).max(tick_ms);
+        self.floor = Some(Floor { time_ms, up_ms });
+    }
+
+    /// The owner calls this before anything else, and several times a second. Returns how far the wall clock
+    /// has jumped ahead, if it has.
+    pub fn look(&mut self, clocks: Clocks) -> Option<u64> {
+        jump_ms(std::mem::replace(&mut self.last_look, clocks), clocks).inspect(|_| self.void())
     }
 
     /// More time may have passed than this machine has counted.
@@ -175,7 +188,6 @@ impl Bounds {
             }
         }
         self.forget_the_silent();
-        self.lower_the_floor();
     }
 
     /// A witness whose clock was slow when it last answered would otherwise count as a liar for ever.

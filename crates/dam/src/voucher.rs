@@ -1,7 +1,6 @@
 //! Checking a voucher, and keeping the newest across restarts.
 //!
-//! A voucher never expires, and the keys of witnesses that have left may be stolen. So a dam that
-//! forgot its voucher could be told the time by a thief, for as long as it heard no honest source.
+//! The saved voucher names the datum that the dam keeps to.
 
 use std::fs;
 use std::path::PathBuf;
@@ -25,7 +24,7 @@ pub struct Pin {
 /// A voucher that the pinned key has signed.
 pub struct Vouched {
     pub voucher: Voucher,
-    /// `None` if it came without its roster's text, as from a server of data format 8.
+    /// `None` if it came without its roster's text, as an earlier release saved it. No level is good under such a one.
     pub annex: Option<VouchedAnnex>,
     /// That of the [`BareVoucher`], if the dam has one and a source has shown it.
     pub saved_annex: Option<VouchedAnnex>,
@@ -58,7 +57,7 @@ impl Pin {
     }
 }
 
-/// It is also the dam's only memory of its datum. So it has a second place, for when the first is read-only.
+/// It is the dam's only memory of its datum. So it has a second place, for when the first is read-only.
 pub struct VoucherFile(pub [PathBuf; 2]);
 
 impl VoucherFile {

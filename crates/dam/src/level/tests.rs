@@ -7,7 +7,7 @@ use basin_reading::{NodeKey, Scale, VouchedAnnex};
 use super::*;
 use crate::datum::Generations;
 use crate::guard::Guard;
-use crate::guard::tests::{SCHEDULE, at, new_guard, signed};
+use crate::guard::tests::{SCHEDULE, answered, at, new_guard, signed};
 use crate::registers::Panel;
 use crate::reports::tests::{report, report_on, voucher};
 use crate::time::Answers;
@@ -24,6 +24,12 @@ struct Dam {
 
 impl Dam {
     fn started(after_ms: u64) -> Self {
+        let mut dam = Self::unanswered(after_ms);
+        assert!(dam.guard.answer(FIRST));
+        dam
+    }
+
+    fn unanswered(after_ms: u64) -> Self {
         let now_ms = SCHEDULE.tick_ms(FIRST) + after_ms;
         let mut dam = Self { guard: new_guard(None, now_ms), now_ms, read: Vec::new() };
         dam.guard.vouch_on(&voucher(0, 0, 0..30), Some(&VouchedAnnex::default())).unwrap();
@@ -207,4 +213,19 @@ fn the_rate_of_rise_follows_both_kinds_of_level_and_ends_with_them() {
     }
     assert_eq!(rise(&dam), -3600);
     assert_eq!(rise(dam.until(FIRST + 8, 0)), NONE);
+}
+
+#[test]
+fn fifteen_stations_own_signatures_give_a_starting_dam_a_bracket_but_no_good_level() {
+    let mut dam = Dam::unanswered(0);
+    let (asked_ms, fourteen) = (dam.now_ms, Vec::from_iter(0..14));
+    for (last, counts) in [(None, false), (Some(0), false), (Some(30), false), (Some(14), true)] {
+        let stations = Vec::from_iter(fourteen.iter().copied().chain(last));
+        assert_eq!(dam.guard.offer_answer(&answered(asked_ms, FIRST, Some(&stations))), counts);
+    }
+    dam.epoch(FIRST, &[(0..30, 1000)], Some(1000));
+    dam.until(FIRST + 1, 0);
+    assert_eq!(dam.read.last(), Some(&(6, 1000)));
+    assert!(dam.guard.answer(FIRST + 1));
+    assert_eq!(dam.until(FIRST + 1, 100).read.last(), Some(&(1, 1000)));
 }
