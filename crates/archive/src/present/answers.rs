@@ -39,6 +39,10 @@ impl Answers {
         Self { nonce: Some(nonce), by_witness: BTreeMap::new() }
     }
 
+    pub fn len(&self) -> usize {
+        self.by_witness.len()
+    }
+
     pub fn awaits(&self, nonce: Nonce, witness: &NodeKey) -> bool {
         self.nonce == Some(nonce) && !self.by_witness.contains_key(witness)
     }

@@ -16,7 +16,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use basin_reading::{Batch, Epoch, NodeKey, Nonce, SignedPresent};
+use basin_reading::{Batch, Epoch, NodeKey, Nonce, Roster, SignedPresent};
 use rand_core::{OsRng, RngCore};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -233,7 +233,20 @@ impl Archive {
             let confirmed = answers.confirm(self);
             match &confirmed {
                 Some(confirmed) => self.take_the_time(confirmed, began),
-                None if tries_left > 0 => continue,
+                None if tries_left > 0 => {
+                    if self.has_all_that_will_come(&answers) {
+                        waiting.retain(|(path, question)| {
+                            let (answers, path) = (answers.clone(), path.clone());
+                            let reply =
+                                |_| question.replies.send(Reply { confirmed: None, answers, path });
+                            question.nonce.map(reply).is_none()
+                        });
+                        if waiting.is_empty() && self.knows_the_time() {
+                            break;
+                        }
+                    }
+                    continue;
+                }
                 None => {}
             }
             is_confirmed |= confirmed.is_some();
@@ -252,6 +265,14 @@ impl Archive {
         rounds.nonce.send_replace(None);
         rounds.answers.send_replace(Answers::default());
         is_confirmed
+    }
+
+    /// Whether to give clients with a nonce these answers, which confirm nothing, without a further try. While the
+    /// witnesses have no quorum, a relay's round would otherwise end just before a witness's server answers it.
+    fn has_all_that_will_come(&self, answers: &Answers) -> bool {
+        let is_believed = |it: Arc<Roster>| answers.len() >= it.witness_quorum().one_honest();
+        !self.rounds().is_in_touch.load(Acquire)
+            && self.roster_at(Epoch::MAX).is_some_and(is_believed)
     }
 
     /// Whether that is far ahead of its own time, which no outcome has shown to be slow.
