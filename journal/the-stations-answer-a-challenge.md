@@ -34,7 +34,22 @@ So the stations' own signatures, which are needed anyway where only 15 are left,
 
 ## The cost
 
-COSTS
+These are from one run of the simulator with 30 stations and five witnesses, and count the messages' own bytes. An ordinary epoch there has 716 messages and 191 KB.
+
+| One answer | Messages | Bytes | Of an epoch's bytes | Time from the question |
+|---|--:|--:|--:|--:|
+| The group key's | 103 | 9.1 KB | 4.8% | 308 ms |
+| 15 stations' own | 71 | 4.9 KB | 2.6% | 305 ms |
+
+A reach that nobody challenges pays nothing. A flood costs it one threshold signature in 13 epochs, and one plain signature of each station in each epoch, which is outside the 8%.
+Together that is about 3% more bytes. A station whose own server is flooded also sends each witness up to eight nonces a period.
+
+On real processes with a period of 2 s, a dam had quality 1 after 60 ms. Two that started just after that answer waited for the next epoch's, which took 2 s.
+
+## A fault that this showed
+
+With three of five witnesses up, a dam that restarted behind a relay never got the time. A witness's server answered `present` only after its third try, at 1.5 s, and the relay's own round ended at 1.5 s too.
+A server whose last round confirmed nothing now answers a nonce after one try, if it holds enough answers for a dam.
 
 ## What is left
 
