@@ -117,7 +117,9 @@ pub struct ModbusGauge {
     config: GaugeConfig,
     /// The counter and the value in the last sample, if the gauge answered it.
     signs: Option<(Option<u16>, Vec<u16>)>,
-    /// Without this, they must change with every sample.
+    /// The last value that was a measurement. It stands in for a fault code, which is no sign of life.
+    last_value: Option<Vec<u16>>,
+    /// Without this, the signs must change with every sample.
     life: Option<Life>,
     /// Whether an answer may still be on its way that a new link would take for its own.
     unanswered: bool,
@@ -131,7 +133,14 @@ impl ModbusGauge {
             Some(_) => config.max_age_s.map(Life::proved),
             None => Some(Life::presumed(config.max_age_s.unwrap_or(DEFAULT_MAX_AGE_S), data_dir)),
         };
-        Self { unanswered: config.is_rtu(), config, signs: None, life, kept: None }
+        Self {
+            unanswered: config.is_rtu(),
+            config,
+            signs: None,
+            last_value: None,
+            life,
+            kept: None,
+        }
     }
 
     /// Whether the next sample will ask nothing.
@@ -146,17 +155,22 @@ impl ModbusGauge {
         let timeout = Duration::from_millis(self.config.timeout_ms);
         let asked = Instant::now();
         let answers = tokio::time::timeout(timeout, self.ask()).await.ok().context(NO_ANSWER)??;
-        let signs = self.signs.insert((answers.counter, answers.level.clone()));
+        let level_mm = match answers.fault {
+            Some(status) => Err(anyhow!("the gauge reports a fault: its status is {status:#06x}")),
+            None => self.config.level_mm(&answers.level),
+        };
+        if level_mm.is_ok() {
+            self.last_value = Some(answers.level);
+        }
+        let Some(value) = self.last_value.clone() else { return level_mm };
+        let signs = self.signs.insert((answers.counter, value));
         let freshness = match (&mut self.life, before) {
             (Some(life), _) => life.judge(signs, asked),
             (None, None) => Err(anyhow!(WAITING)),
             (None, Some(before)) if before != *signs => Ok(()),
             (None, Some(_)) => Err(anyhow!("the gauge has not measured since last time")),
         };
-        if let Some(status) = answers.fault {
-            bail!("the gauge reports a fault: its status is {status:#06x}");
-        }
-        freshness.and_then(|()| self.config.level_mm(&answers.level))
+        level_mm.and_then(|it| freshness.map(|()| it))
     }
 
     async fn ask(&mut self) -> Result<Answers> {
@@ -308,6 +322,20 @@ mod tests {
         let mut gauge = ModbusGauge::new(GaugeConfig { counter_address: None, ..config }, None);
         for number in 0..3 {
             assert_eq!(gauge.sample_mm().await.unwrap(), number);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_fault_code_is_no_sign_of_life() {
+        for max_age_s in [None, Some(60)] {
+            // The counter and the level stand at 7, but every third level is a fault code.
+            let config =
+                gateway(|count, number| Some((number, if count % 6 == 0 { 255 } else { 7 })));
+            let config = GaugeConfig { valid: [0.0, 100.0], max_age_s, ..config };
+            let mut gauge = ModbusGauge::new(config, None);
+            for _ in 0..9 {
+                assert!(gauge.sample_mm().await.is_err());
+            }
         }
     }
 

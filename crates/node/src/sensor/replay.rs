@@ -7,7 +7,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::SystemTime;
-use std::{fs, thread};
+use std::{fs, mem, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use tokio::sync::watch;
@@ -85,8 +85,10 @@ pub struct TraceFile {
     trace: Trace,
     /// Why the file, as it is now, cannot be read.
     fault: Option<String>,
-    /// Rows have been added, or one is being written.
+    /// Rows have been added to this recording, or one is being written.
     is_growing: bool,
+    /// Another recording has taken its place, whose last line has no end.
+    is_unsettled: bool,
 }
 
 impl TraceFile {
@@ -97,15 +99,24 @@ impl TraceFile {
             Trace::from_text(if max_age_s.is_some() { ended(&text) } else { &text })
         };
         let trace = read().with_context(|| format!("cannot use the trace {}", path.display()))?;
-        let path = path.to_owned();
-        Ok(Self { path, start_ms, max_age_s, version, trace, fault: None, is_growing: false })
+        let (path, is_growing, is_unsettled) = (path.to_owned(), false, false);
+        Ok(Self {
+            path,
+            start_ms,
+            max_age_s,
+            version,
+            trace,
+            fault: None,
+            is_growing,
+            is_unsettled,
+        })
     }
 
     /// What a station would report at this time. It blocks while it looks at the file.
     pub fn sample_mm(&mut self, time_ms: u64) -> Result<i32> {
         // A file that has gone has no news, and the trace that was read still holds.
         let now = version(&self.path);
-        if now.is_some() && now != self.version {
+        if now.is_some() && (now != self.version || self.is_unsettled) {
             self.fault = self.read_again(now).err().map(|it| format!("{it:#}"));
         }
         if let Some(fault) = &self.fault {
@@ -130,14 +141,25 @@ impl TraceFile {
         row.level_mm()
     }
 
-    /// A line without its end may be half written, so it is left out.
+    /// A line without its end may be half written, so it is left out. But many editors save a file so,
+    /// and a recording that replaces another counts whole once it has stood still for a sample.
     fn read_again(&mut self, now: Version) -> Result<()> {
         let text = table::text(&fs::read(&self.path)?);
-        self.version = now;
+        let is_settled = mem::replace(&mut self.version, now) == now;
+        self.is_unsettled = false;
         if !text.ends_with('\n') && Trace::from_text(&text).is_ok_and(|it| it == self.trace) {
             return Ok(());
         }
-        let trace = Trace::from_text(ended(&text))?;
+        let trace = Trace::from_text(ended(&text));
+        let goes_on = trace.as_ref().is_ok_and(|it| *it == self.trace || it.extends(&self.trace));
+        if !text.ends_with('\n') && !goes_on && !self.is_growing && self.max_age_s.is_none() {
+            self.is_unsettled = !is_settled;
+            ensure!(is_settled, "its last line may be half written");
+            self.trace = Trace::from_text(&text)?;
+            return Ok(());
+        }
+        let trace = trace?;
+        self.is_growing &= goes_on;
         self.is_growing |= trace.extends(&self.trace) || !text.ends_with('\n');
         self.trace = trace;
         Ok(())
@@ -210,6 +232,21 @@ mod tests {
         let mut trace = open(dir.path(), "0,1\n", None).1;
         open(dir.path(), "0,2\n30,3\n", None);
         assert_eq!(trace.sample_mm(9_000_000).unwrap(), 3);
+        open(dir.path(), "0,2\n30,3\n60,4\n", None);
+        assert!(trace.sample_mm(9_000_000).is_err());
+        open(dir.path(), "0,5\n", None);
+        assert_eq!(trace.sample_mm(9_000_000).unwrap(), 5, "even if the last had grown");
+    }
+
+    #[test]
+    fn a_recording_that_replaces_another_needs_no_line_end() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut trace = open(dir.path(), "0,1\n", None).1;
+        for (rows, level_mm) in [("0,200", 200), ("0,2\n30,300", 300)] {
+            open(dir.path(), rows, None);
+            assert!(trace.sample_mm(9_000_000).is_err(), "the line may be half written");
+            assert_eq!(trace.sample_mm(9_005_000).unwrap(), level_mm);
+        }
     }
 
     #[test]

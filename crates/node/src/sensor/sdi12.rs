@@ -74,12 +74,14 @@ pub(super) async fn measure(
     let working = kept.take().filter(|it| it.stream.clear(ClearBuffer::Input).is_ok());
     let port = kept.insert(working.map_or_else(|| open(config).map(Port::new), Ok)?);
     let values = Bus::new(port, config).values().await?;
+    let too_few = || format!("the gauge gave {} values, which is fewer than `value`", values.len());
+    let value = values.get(config.value as usize - 1).with_context(too_few)?;
+    let level_mm = config.scale().level_mm(*value)?;
+    // Only now, since a fault code is no sign of life.
     if config.is_continuous() {
         life.judge(&values, asked)?;
     }
-    let too_few = || format!("the gauge gave {} values, which is fewer than `value`", values.len());
-    let value = values.get(config.value as usize - 1).with_context(too_few)?;
-    Ok(Measurement { level_mm: config.scale().level_mm(*value)?, time_ms })
+    Ok(Measurement { level_mm, time_ms })
 }
 
 struct Bus<'a> {
