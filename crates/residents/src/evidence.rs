@@ -18,7 +18,7 @@ pub const NARROW_MM: u32 = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Evidence {
-    /// It lacks the relay's own additions, which may change. Beside a bracket its verdict is `Unknown`.
+    /// It lacks the relay's own additions, which may change, but for the datum. Beside a bracket its verdict is `Unknown`.
     #[serde(flatten)]
     outcome: OutcomeJson,
     /// The low end and the high end.
@@ -45,13 +45,15 @@ impl Evidence {
     /// `None` if the epoch has neither a level nor a bracket. It may read the disk.
     pub fn of(outcome: OutcomeJson, archive: &Archive, place: &Place) -> Option<Self> {
         let level_mm = outcome.signed_reading().map(|it| it.reading.level_mm);
-        match archive.bracket(outcome.epoch) {
-            Some(bracket) if level_mm.is_none_or(|it| !agrees(place, it, bracket)) => Some(Self {
+        let mut evidence = match archive.bracket(outcome.epoch) {
+            Some(bracket) if level_mm.is_none_or(|it| !agrees(place, it, bracket)) => Self {
                 bracket_mm: Some([bracket.low_mm(), bracket.high_mm()]),
                 ..OutcomeJson { verdict: Verdict::Unknown, ..outcome }.into()
-            }),
-            _ => level_mm.map(|_| outcome.into()),
-        }
+            },
+            _ => level_mm.map(|_| outcome.into())?,
+        };
+        evidence.outcome.datum = archive.datum_at(outcome.epoch);
+        Some(evidence)
     }
 
     pub fn at(epoch: Epoch, archive: &Archive, place: &Place) -> Option<Self> {

@@ -140,7 +140,7 @@ impl Common {
     }
 }
 
-fn outcomes(
+pub fn outcomes(
     archive: &Archive,
     first: Epoch,
     last: Epoch,

@@ -263,6 +263,7 @@ impl Draft<'_> {
             ("epoch", reading.epoch.to_string()),
             ("time_ms", reading.time_ms.to_string()),
         ];
-        epoch.into_iter().chain(proof).collect()
+        let datum = reading.datum.map(|it| ("datum", it.to_string()));
+        epoch.into_iter().chain(proof).chain(datum).collect()
     }
 }

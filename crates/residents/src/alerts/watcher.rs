@@ -1,15 +1,19 @@
 //! Takes one reach's alerts forward as its archive grows. The caller gives it the time.
 
-use basin_archive::{Archive, RECENT_REPORT_EPOCHS};
+use std::ops::RangeInclusive;
 
-use super::common::Common;
+use basin_archive::wire::OutcomeJson;
+use basin_archive::{Archive, RECENT_REPORT_EPOCHS};
+use basin_reading::Epoch;
+
+use super::common::{Common, outcomes};
 use super::given::{Given, Moment};
 use super::message::{EXPIRE_MS, Settings};
 use super::peers::Heard;
 use crate::evidence::Evidence;
 use crate::stale_after_ms;
 
-/// How long a reading waits for earlier epochs that the relay is still fetching.
+/// How long a reading waits for earlier epochs, or for reports, that the relay is still fetching.
 const PATIENCE_MS: u64 = 4000;
 /// So often it looks on the disk for a bracket that is newer than every reading.
 const LOOK_BACK_EVERY_MS: u64 = 60_000;
@@ -25,6 +29,8 @@ pub struct Watcher {
     archive: Archive,
     common: Option<Common>,
     bracket: Option<Evidence>,
+    /// Its sources pass reports on, so those that it lacks are worth waiting for.
+    hears_reports: bool,
     // These four are by the uptime, which no step of the clock disturbs.
     waiting_since_ms: Option<u64>,
     derived_ms: u64,
@@ -49,6 +55,7 @@ impl Watcher {
             look_back_ms: 0,
             counted_ms: None,
             bracket: None,
+            hears_reports: false,
         }
     }
 
@@ -107,7 +114,18 @@ impl Watcher {
 
         let next = self.common.as_ref().map_or(from, |it| it.next);
         let unread = archive.earliest_epoch().map(|earliest| next.max(earliest)..=latest.epoch);
-        if unread.is_some_and(|it| !it.is_empty() && archive.newest_gap(it).is_some())
+        self.hears_reports = self.hears_reports || archive.reported(latest.epoch).is_some();
+        // Liars may have moved a level, and a relay that catches up gets it before the reports that show that.
+        let awaits_reports = |epochs: RangeInclusive<Epoch>| {
+            let turns = |it: OutcomeJson| { given.course }.observe(&settings.place, it.into());
+            (self.hears_reports || uptime_ms < PATIENCE_MS)
+                && outcomes(archive, *epochs.start(), *epochs.end())
+                    .any(|it| turns(it) && archive.bracket(it.epoch).is_none())
+        };
+        let is_lacking = |it: RangeInclusive<Epoch>| {
+            !it.is_empty() && (archive.newest_gap(it.clone()).is_some() || awaits_reports(it))
+        };
+        if unread.is_some_and(is_lacking)
             && uptime_ms < *self.waiting_since_ms.get_or_insert(uptime_ms) + PATIENCE_MS
         {
             return;

@@ -361,8 +361,10 @@ async fn reach(
     let page = || {
         let (now_ms, settings) =
             (reach.archive.present_ms(), reach.settings(&basin).expect("a key stays"));
-        let mut recent: Vec<_> =
-            reach.outcomes(settings.period_ms.saturating_mul(TABLE_ROWS)).collect();
+        // The page names one datum.
+        let first = reach.archive.first_on_the_datum_of(reach.archive.open_epoch());
+        let recent = reach.outcomes(settings.period_ms.saturating_mul(TABLE_ROWS));
+        let mut recent = Vec::from_iter(recent.filter(|it| it.epoch >= first));
         recent.reverse();
         html(&ReachPage { basin: &basin, now_ms, row: reach.row(), settings, recent })
     };

@@ -94,3 +94,21 @@ fn a_warning_by_brackets_is_only_renewed_though_no_epoch_closes_and_the_last_gau
     relay.start_with(serde_json::from_str(&saved).unwrap(), EXAMPLE, 201);
     assert_eq!(consumer.poll(&mut relay, 201), [MAJOR]);
 }
+
+#[test]
+fn a_level_that_is_fetched_before_its_reports_neither_raises_nor_ends_a_warning() {
+    for (river_mm, lie_mm, standing) in [(2950, 3400, &NONE[..]), (3050, 2600, &[WATCH])] {
+        let (mut relay, mut consumer) = (Relay::with_stations(), Consumer::default());
+        relay.hear_reports(10, &[(30, river_mm)]);
+        relay.learn(10..11, river_mm);
+        assert_eq!(consumer.poll(&mut relay, 10), standing);
+        relay.restart(EXAMPLE, 12);
+        relay.learn(11..13, lie_mm);
+        for (minute, uptime_ms) in [(12, 100), (11, 200)] {
+            relay.watcher.step(time_ms(12) + uptime_ms, uptime_ms);
+            relay.hear_reports(minute, &[(14, lie_mm), (14, river_mm)]);
+        }
+        assert_eq!(consumer.poll(&mut relay, 12), standing);
+        assert_eq!(consumer.messages.len(), standing.len());
+    }
+}

@@ -31,11 +31,12 @@ fn stages_of_the_old_scale_raise_no_alert_and_converted_ones_do() {
     relay.learn(0..20, CALM_MM);
     relay.learn(20..22, ZERO_MM + CALM_MM);
     assert_eq!(consumer.poll(&mut relay, 21), NONE);
-    assert!(settings(EXAMPLE).place.datum_fault(&roster).unwrap().contains("NAVD88"));
+    assert!(settings(EXAMPLE).place.datum_fault(&roster).unwrap().to_string().contains("NAVD88"));
     assert_eq!(settings(&converted()).place.datum_fault(&roster), None);
     relay.restart(&converted(), 22);
     relay.learn(22..23, ZERO_MM + MAJOR_MM);
     assert_eq!(consumer.poll(&mut relay, 22), [MAJOR]);
+    assert!(consumer.standing[0].contains("basin:datum</valueName><value>NAVD88<"));
 }
 
 #[test]
