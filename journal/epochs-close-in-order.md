@@ -57,5 +57,5 @@ All 30 epochs were on time in each run. The other costs come with faults:
 
 - After a blackout the witnesses hold one more round, and each node saves one proof of 65 bytes a vote for each 4,096 epochs. A round closes 65,536 epochs, so a blackout of a month delays the first reading by eight rounds.
 - Whatever keeps one epoch open now stops the reach: a dead witness beside one that withholds its votes, or two witnesses whose clocks are seconds off.
-- An epoch can stay undecided if a lying leader passes over an honest witness's lock on a level, since that witness can then never swear.
+- An epoch can stay undecided if it is closed past an honest witness's lock on a level, and another witness then lies or dies, since the first can never swear.
 - A reading that only liars hold is not signed again if a witness has also lost both copies of its lock. It is not called missed. Before, the epoch stayed open until the absent witness was back.

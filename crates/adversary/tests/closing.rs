@@ -214,3 +214,44 @@ fn c6_a_witness_that_comes_late_learns_at_once_that_days_are_undecided() {
     (0..5).for_each(|id| world.set_gauge(id, |_| Some(3000)));
     assert_signs_again_in_time(&mut world);
 }
+
+/// The power fails when only the last witness has locked a level. It comes back once the others have closed
+/// the epoch, and shows them that lock. Then the stations come back.
+fn lock_turns_up_late(witnesses: usize) -> (World, Epoch) {
+    let mut world = World::signing(Plan::of(5, witnesses));
+    let (epoch, last) = (world.run_epochs(2).end + 1, 4 + witnesses);
+    world.lose(move |letter, it| letter.to != last && vote_on(&it, epoch).is_some());
+    world.run_to_ms(world.charter.schedule.tick_ms(epoch) + 1000);
+    (0..=last).for_each(|id| world.crash(id));
+    world.heal_network();
+    world.run_epochs(2);
+    (5..last).for_each(|id| world.start(id));
+    world.run_epochs(4);
+    assert!(world.node(5).disk.is_undecided(epoch));
+    world.start(last);
+    world.run_epochs(1);
+    (0..5).for_each(|id| world.start(id));
+    (world, epoch)
+}
+
+#[test]
+fn c5_a_lock_that_turns_up_late_leaves_no_blackout_undecided() {
+    for witnesses in [4, 5] {
+        let (mut world, epoch) = lock_turns_up_late(witnesses);
+        world.run_for_ms(SETTLED_MS);
+        assert_missed(&world, epoch..epoch + 2);
+        world.assert_promises_kept();
+    }
+}
+
+/// The witness with the lock can never swear, so `missed` needs each of the others. A liar can do the same.
+#[test]
+#[should_panic(expected = "it stays undecided")]
+fn known_issue_an_epoch_that_one_witness_has_locked_is_missed_beside_a_dead_one() {
+    let (mut world, epoch) = lock_turns_up_late(5);
+    world.switch_off(5);
+    assert_signs_again_in_time(&mut world);
+    world.run_for_ms(SETTLED_MS);
+    assert_missed(&world, epoch + 1..epoch + 2);
+    assert!(!world.node(1).disk.is_undecided(epoch), "it stays undecided");
+}

@@ -251,8 +251,14 @@ impl Node {
         self.on_outcomes(turn, from, welcome.outcomes, false)?;
         self.refute_misses(turn, from, &misses);
         if let Some(witness) = &mut self.witness {
-            let effects =
-                witness.adopt(turn.view(&self.known), welcome.epoch_locks, welcome.record_locks)?;
+            let (Knowledge { history, recovery, .. }, mut locks) =
+                (&self.known, welcome.epoch_locks);
+            locks.retain(|Lock { span, value, .. }| {
+                *value == Verdict::Missed
+                    || !history.closures.has(span.first)
+                    || recovery.needs_a_lock_on_undecided(*span)
+            });
+            let effects = witness.adopt(turn.view(&self.known), locks, welcome.record_locks)?;
             self.apply(turn, effects);
         }
         if is_of_the_log {

@@ -4,7 +4,7 @@
 //! to permit it would be wrong if the witness had helped to settle `missed`, and has forgotten that.
 
 use super::lock_rounds::ANY_ROUND;
-use super::{Recovery, Situation, Told};
+use super::{Recovery, Situation, Standing, Told};
 use crate::consensus::Span;
 use crate::roster::KnownRoster;
 
@@ -23,6 +23,12 @@ impl Recovery {
         let mut lost = self.lacking.runs().iter().filter(|run| run.span.overlaps(epochs));
         lost.any(|run| run.is_missed || run.round == ANY_ROUND)
             || !self.has_been_told_of(at, epochs, roster)
+    }
+
+    /// Whether it needs a lock that a peer shows it on epochs that are closed as undecided. One on a level
+    /// would keep it from ever swearing, so it takes such a lock only in the place of one that it may have lost.
+    pub fn needs_a_lock_on_undecided(&self, epochs: Span) -> bool {
+        self.mark.standing != Standing::Marked || self.lacks_a_lock_on(epochs)
     }
 
     fn has_been_told_of(&self, at: Situation, epochs: Span, roster: &KnownRoster) -> bool {
