@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from .reading import Reach
+from .traces import Table
 
 
 def now_ms() -> float:
@@ -89,7 +90,16 @@ class Stall:
     length_ms: float
 
 
-Record = Reach | Answer | Opened | Event | Closed | Fault | Stall
+@dataclass(frozen=True)
+class Calibration:
+    """The tables that the authority gave a reach's stations, and will give its newcomers."""
+
+    reach: str
+    from_epoch: int
+    tables: dict[str, Table]
+
+
+Record = Reach | Answer | Opened | Event | Closed | Fault | Stall | Calibration
 _KINDS = {kind.__name__.lower(): kind for kind in Record.__args__}
 
 

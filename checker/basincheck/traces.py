@@ -3,9 +3,20 @@
 import bisect
 import csv
 from dataclasses import dataclass
+from fractions import Fraction
 from pathlib import Path
 
 HEADER = ["seconds", "level_mm"]
+
+Table = list[tuple[int, int]]
+"""Rising points, each a gauge's own stage and the level that it stands for."""
+
+
+def through(table: Table, stage_mm: int) -> int:
+    """To the nearest millimetre. The first and last segments go on beyond the table's ends."""
+    above = bisect.bisect_right(table, stage_mm, 1, len(table) - 1, key=lambda point: point[0])
+    (low_mm, from_mm), (high_mm, to_mm) = table[above - 1], table[above]
+    return round(from_mm + Fraction((stage_mm - low_mm) * (to_mm - from_mm), high_mm - low_mm))
 
 
 @dataclass(frozen=True)

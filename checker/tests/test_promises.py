@@ -6,7 +6,7 @@ from dataclasses import replace
 import pytest
 from model import EPOCH, HIGHEST_MM, HONEST, ROOT, STATIONS, WITNESSES, Model, encode
 
-from basincheck.history import Fault
+from basincheck.history import Calibration, Fault
 from basincheck.judge import Rule, promises
 from basincheck.traces import Trace
 
@@ -108,6 +108,25 @@ def test_neither_a_liars_gauge_nor_a_dead_stations_widens_the_range(tmp_path):
     assert model.broken() == set()
     model.fault("kill", [STATIONS[1]])
     assert model.broken() == {Rule.IN_RANGE}
+
+
+@pytest.mark.parametrize(
+    ("epoch", "level_mm", "is_in_range"),
+    [
+        (EPOCH - 1, 3020, True),
+        (EPOCH - 1, 7020, False),
+        (EPOCH, 3020, False),
+        (EPOCH, 7020, True),
+        (EPOCH, 7000 + 2 * (HIGHEST_MM - 3000), True),
+        (EPOCH, 7001 + 2 * (HIGHEST_MM - 3000), False),
+    ],
+)
+def test_the_range_goes_through_the_tables_from_their_date(tmp_path, epoch, level_mm, is_in_range):
+    model = Model(tmp_path)
+    table = [(0, 0), (1000, 3000), (2000, 5000)]
+    model.records.append(Calibration("r01", EPOCH, dict.fromkeys(STATIONS, table)))
+    model.serve(HONEST, model.signed(level_mm, epoch))
+    assert model.broken() == (set() if is_in_range else {Rule.IN_RANGE})
 
 
 def test_the_range_is_that_of_the_readings_own_tick(tmp_path):

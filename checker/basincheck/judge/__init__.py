@@ -26,7 +26,7 @@ def judge(records: Iterable[Record], cluster: Cluster, tolerance_mm: int) -> Ver
     faults = [r for r in records if isinstance(r, Fault) and not is_harmless(r, cluster)]
     evidence = Evidence(records, cluster, reaches)
     outages = Outages(faults, max(reach.period_ms for reach in reaches.values()))
-    conditions = Conditions(cluster, outages, evidence.rosters, tolerance_mm)
+    conditions = Conditions(evidence, outages, tolerance_mm)
     stalls = [record for record in records if isinstance(record, Stall)]
     verdict = Verdict(evidence, conditions, stalls)
     for check in (*promises.CHECKS, *api.CHECKS, *present.CHECKS, *streams.CHECKS):

@@ -10,8 +10,7 @@ from dataclasses import dataclass
 from ..cluster import WITNESS, Cluster, Process, Quorum, WitnessQuorum
 from ..history import Fault
 from ..reading import Reach
-from ..traces import Trace
-from .evidence import Roster, due_ms
+from .evidence import Evidence, due_ms
 from .outages import STALL_MS, Outage, Outages
 
 NO_FAULT = {"up", "swap"}
@@ -155,20 +154,14 @@ def _suffice(members: list[Process], witnesses: list[Process], away: set[str]) -
 
 
 class Conditions:
-    def __init__(
-        self,
-        cluster: Cluster,
-        outages: Outages,
-        rosters: dict[str, list[Roster]],
-        tolerance_mm: int,
-    ):
+    def __init__(self, evidence: Evidence, outages: Outages, tolerance_mm: int):
         self.outages = outages
         self.limits = outages.limits
-        self._cluster = cluster
-        self._rosters = rosters
+        self._cluster = evidence.cluster
+        self._rosters = evidence.rosters
+        self._gauge_mm = evidence.gauge_mm
         self._tolerance_mm = tolerance_mm
         self._swaps = [fault for fault in outages.faults if fault.action == "swap"]
-        self._trace = functools.cache(Trace.read)
         self.situation = functools.cache(self._work_out)
         self._has_caught_up = functools.cache(self._had_time_to_catch_up)
 
@@ -261,8 +254,7 @@ class Conditions:
         span_ms = reach.tick_ms(epoch), reach.deadline_ms(epoch)
         members = self._members(reach, epoch)
         present = [m for m in members if not self.outages.surely_halted(m.name, *span_ms)]
-        elapsed_ms = reach.tick_ms(epoch) - self._cluster.trace_start_ms
-        gauges = [(m, self._trace(m.trace).level_at(elapsed_ms)) for m in present if not m.liar]
+        gauges = [(m, self._gauge_mm(m.name, reach, epoch)) for m in present if not m.liar]
         reports = [(member, level_mm) for member, level_mm in gauges if level_mm is not None]
         witnesses = self._witnesses(*span_ms)
         honest = [witness for witness in witnesses if not witness.liar]

@@ -10,9 +10,10 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 
 from ..cluster import Cluster
-from ..history import Answer, Closed, Event, Opened, Record
+from ..history import Answer, Calibration, Closed, Event, Opened, Record
 from ..reading import SIGNED, Malformed, Outcome, Reach, parse_json, verify
 from ..reading import field as json_field
+from ..traces import Trace, through
 
 GRACE_MS = 1_000
 """So long after its deadline, an epoch's outcome is due from every server."""
@@ -105,6 +106,8 @@ class Evidence:
         """Every valid reading, from whomever, the earliest first."""
         self.forged: list[Sighting] = []
         self.malformed: list[str] = []
+        self._calibrations: dict[str, Calibration] = {}
+        self._trace = functools.cache(Trace.read)
         self._verify = functools.cache(verify)
         self._opened: dict[str, Opened] = {}
         for record in records:
@@ -114,6 +117,15 @@ class Evidence:
 
     def is_honest(self, server: str) -> bool:
         return not self.cluster.processes[server].liar
+
+    def gauge_mm(self, station: str, reach: Reach, epoch: int) -> int | None:
+        """What the station should report: its trace at the tick, through its table if it has one."""
+        trace = self._trace(self.cluster.processes[station].trace)
+        stage_mm = trace.level_at(reach.tick_ms(epoch) - self.cluster.trace_start_ms)
+        calibration = self._calibrations.get(reach.reach)
+        if stage_mm is None or calibration is None or epoch < calibration.from_epoch:
+            return stage_mm
+        return through(calibration.tables[station], stage_mm)
 
     def statuses(self, reach: Reach, epoch: int) -> set[str]:
         """All that honest servers called an epoch, and `signed` if even a liar had it."""
@@ -125,6 +137,8 @@ class Evidence:
             case Answer():
                 with self._noting_errors(record.server, record.path):
                     self._add_answer(record)
+            case Calibration():
+                self._calibrations[record.reach] = record
             case Opened():
                 self._add_stream(record)
             case Event():

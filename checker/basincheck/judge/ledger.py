@@ -7,7 +7,6 @@ by liars too, must be in the last word of every honest server that is left.
 from collections.abc import Iterator
 
 from ..reading import MISSED, SIGNED, Reach
-from ..traces import Trace
 from .evidence import Evidence
 
 LOST, UNSETTLED, FALSELY_MISSED, DOUBLED, OUT_OF_RANGE = KINDS = (
@@ -21,17 +20,14 @@ LOST, UNSETTLED, FALSELY_MISSED, DOUBLED, OUT_OF_RANGE = KINDS = (
 
 def audit(evidence: Evidence, reach: Reach, servers: list[str], end: int) -> dict[str, list[int]]:
     """The epochs before `end` at fault, for each kind of fault."""
-    traces = {s.name: Trace.read(s.trace) for s in evidence.cluster.stations(reach.reach)}
     found = {kind: [] for kind in KINDS}
     for epoch in range(reach.first_epoch, end):
-        for kind in _faults(evidence, reach, servers, traces, epoch):
+        for kind in _faults(evidence, reach, servers, epoch):
             found[kind].append(epoch)
     return found
 
 
-def _faults(
-    evidence: Evidence, reach: Reach, servers: list[str], traces: dict[str, Trace], epoch: int
-) -> Iterator[str]:
+def _faults(evidence: Evidence, reach: Reach, servers: list[str], epoch: int) -> Iterator[str]:
     readings = {
         each.outcome.signed_text(): each for each in evidence.signed.get((reach, epoch), [])
     }
@@ -48,8 +44,7 @@ def _faults(
         yield DOUBLED
     rosters = (roster for roster in evidence.rosters[reach.reach] if roster.from_epoch <= epoch)
     members = max(rosters, key=lambda roster: roster.generation).stations
-    elapsed_ms = reach.tick_ms(epoch) - evidence.cluster.trace_start_ms
-    honest_mm = [traces[name].level_at(elapsed_ms) for name in members if evidence.is_honest(name)]
+    honest_mm = [evidence.gauge_mm(it, reach, epoch) for it in members if evidence.is_honest(it)]
     levels_mm = (each.outcome.level_mm for each in readings.values())
     if not all(min(honest_mm) <= level_mm <= max(honest_mm) for level_mm in levels_mm):
         yield OUT_OF_RANGE

@@ -8,11 +8,15 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from ..traces import Trace
+from ..traces import Table, Trace, through
 
 ROW_SECONDS = 5
 GAUGE_OFFSET_MM = 20
 GAUGE_NOISE_MM = 3
+DATUM_MM = 100_000
+SECTION_OFFSET_MM = 150
+TABLE_STAGES_MM = range(1500, 11_000, 2001)
+"""An odd distance apart, so that no level lies halfway between two millimetres."""
 
 River = Callable[[float], float]
 """The level in millimetres at the head of a reach, at a time in seconds."""
@@ -50,6 +54,19 @@ def _slope(before: tuple[float, int], after: tuple[float, int]) -> float:
     return (after[1] - before[1]) / (after[0] - before[0])
 
 
+def section_table(station: str) -> Table:
+    """Each section has a shape of its own, yet near enough to the rest to sign without tables."""
+    draw = random.Random(station)
+    offsets_mm = range(DATUM_MM - SECTION_OFFSET_MM, DATUM_MM + SECTION_OFFSET_MM)
+    return [(stage_mm, stage_mm + draw.choice(offsets_mm)) for stage_mm in TABLE_STAGES_MM]
+
+
+def _stages_mm(station: str, levels_mm: list[int]) -> list[int]:
+    """What the gauge shows when the reference section is so far above its own zero."""
+    back = [(level_mm - DATUM_MM, stage_mm) for stage_mm, level_mm in section_table(station)]
+    return [through(back, level_mm) for level_mm in levels_mm]
+
+
 @dataclass(frozen=True)
 class Gauges:
     """How the stations of a reach see its river."""
@@ -58,6 +75,8 @@ class Gauges:
     crossing_s: float = 1
     """How long a wave takes from the first station to the last."""
     errors_mm: dict[str, int] = field(default_factory=dict)
+    need_tables: bool = False
+    """Whether they agree only through `section_table`."""
 
     def write(self, directory: Path, names: list[str], river: River, draw: random.Random) -> None:
         seconds = list(range(0, self.duration_s + ROW_SECONDS, ROW_SECONDS))
@@ -68,4 +87,5 @@ class Gauges:
                 round(draw.gauss(river(at_s - lag_s) + offset_mm, GAUGE_NOISE_MM))
                 for at_s in seconds
             ]
-            Trace(seconds, levels_mm).write(directory / f"{name}.csv")
+            shown_mm = _stages_mm(name, levels_mm) if self.need_tables else levels_mm
+            Trace(seconds, shown_mm).write(directory / f"{name}.csv")

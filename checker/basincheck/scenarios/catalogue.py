@@ -5,6 +5,7 @@ period longer still. Only its last scenario has one reach at the defaults. The `
 default basin, which needs 32 cores to itself.
 """
 
+import itertools
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import partial
@@ -34,6 +35,8 @@ CI, FULL, LONG = TIERS = "ci", "full", "long"
 STRATEGIES = tuple(liars.HALLMARKS)
 LEADING_STRATEGIES = "late-reveal", "bad-leader", "stall-signing", "hoard", "mixed"
 """Those that gain most from a witness."""
+PULLING_STRATEGIES = "stall-signing", "equivocate", "mixed"
+"""Those of a calibrated day. The first reports its wrong gauge in every epoch."""
 LYING_WITNESS = {"w1": "equivocate"}
 TWO_LYING_WITNESSES = {"w1": "equivocate", "w2": "equivocate"}
 LYING_RELAY = {"relay2": "false-history"}
@@ -63,6 +66,8 @@ class Scenario:
     is_always_in_range: bool = False
     """Whether every level must be in the honest range, even past the limit of faults."""
     is_behind_nat: bool = False
+    is_calibrated: bool = False
+    """Whether its gauges need the tables that its script orders."""
     ends_healed: bool = True
     """Whether the reach is left with what it needs to sign."""
     range_rule: Rule = Rule.IN_RANGE
@@ -84,6 +89,17 @@ def led(plan: Plan, strategy: str, count: int | None = None) -> Plan:
 def _led_by(strategy: str, tier: str) -> Scenario:
     attack = partial(liars.cannot_block, epochs=ROUND_EPOCHS)
     return Scenario(f"led-by-{strategy}", attack, led(SMALL, strategy), tier)
+
+
+def _calibrated_day(name: str, plan: Plan, strategies: tuple[str, ...], tier: str) -> Scenario:
+    """The reaches take turns with the strategies."""
+    names = {
+        station: strategy
+        for reach, strategy in zip(plan.reach_names(), itertools.cycle(strategies))
+        for station in plan.station_names(reach)[: Quorum(plan.stations).max_faulty]
+    }
+    plan = replace(plan, liars=names)
+    return Scenario(name, days.calibrated, plan, tier, is_always_in_range=True, is_calibrated=True)
 
 
 def _ci() -> list[Scenario]:
@@ -214,6 +230,7 @@ def _full() -> list[Scenario]:
         *(full(f"basin-{name}", attack, led(BASIN, name)) for name in STRATEGIES),
         full("basin-day-64-swaps", days.dead_leavers, BASIN),
         full("basin-day-14-liars", days.lying_leavers, lying(replace(BASIN, reaches=3), "silent")),
+        _calibrated_day("basin-day-calibrated", BASIN, PULLING_STRATEGIES, FULL),
         full("basin-starved", partial(crashes.starved, epochs=12), BASIN),
     ]
 
@@ -267,6 +284,10 @@ def _long() -> list[Scenario]:
         ),
         *(long(f"swap-led-by-{name}", swaps.twice, led(ONE_REACH, name)) for name in STRATEGIES),
         long("swap-dead-led-by-hoard", swaps.dead_among_liars, led(ONE_REACH, "hoard")),
+        *(
+            _calibrated_day(f"day-calibrated-{name}", ONE_REACH, (name,), LONG)
+            for name in PULLING_STRATEGIES
+        ),
     ]
 
 

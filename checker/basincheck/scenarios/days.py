@@ -3,12 +3,23 @@
 import csv
 import shutil
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from ..history import now_ms
+from ..history import Calibration, now_ms
+from ..reading import parse_json
+from ..rig.rivers import section_table
+from . import liars
 from .stage import Stage, require
 
 LEAVERS_PER_REACH = 2
+DATUM = "NAVD88"
+ROSTER_POLL_S = 0.5
+ROSTER_PATIENCE_MS = 180_000
+
+Rosters = dict[tuple[str, int], int]
+"""The first epoch of each roster, by reach and generation."""
 
 
 def dead_leavers(stage: Stage) -> None:
@@ -27,20 +38,78 @@ def lying_leavers(stage: Stage) -> None:
     _carry_out(stage, leavers, "the erasure is settled")
 
 
-def _carry_out(stage: Stage, leavers: dict[str, list[str]], ending: str) -> None:
-    desk, pairs = stage.basin.directory.parent, []
-    rows = [["action", "out", "in", "guarded", "without"]]
+def calibrated(stage: Stage) -> None:
+    """Each reach gets a datum. Two honest stations then leave, so every liar stays.
+
+    No honest report can be spared, so each newcomer must report by its table from its first epoch.
+    """
+    desk, plan = stage.basin.directory.parent, stage.basin.plan
+    seen: Rosters = {}
+    rows = [{"action": "set", "reach": it, "name": "datum", "value": DATUM} for it in stage.reaches]
+    rows += [_table_row(desk, name) for it in stage.reaches for name in plan.station_names(it)]
+    _await_rosters(stage, seen, 0)
+    stage.basin.command("swap", f"--list={_write_list(desk / 'tables.csv', rows)}")
+    _await_rosters(stage, seen, 1)
+    for reach in stage.reaches:
+        tables = {it: section_table(it) for it in plan.station_names(reach, LEAVERS_PER_REACH)}
+        stage.note(Calibration(reach, seen[reach, 1], tables))
+    stage.hold(2)
+
+    leavers = {reach: stage.honest(reach)[:LEAVERS_PER_REACH] for reach in stage.reaches}
+    with ThreadPoolExecutor(1) as pool:
+        # The judge knows an epoch's members only from the rosters that were served.
+        watching = pool.submit(_await_rosters, stage, seen, 1 + LEAVERS_PER_REACH)
+        _carry_out(stage, leavers, "the erasure is settled", with_tables=True)
+        watching.result()
+    for reach in stage.reaches:
+        require(liars.count_attacks(stage, stage.liars(reach)), f"no liar of {reach} attacked")
+
+
+def _await_rosters(stage: Stage, seen: Rosters, last: int) -> None:
+    """Asks a relay until it has served every reach's rosters up to this generation."""
+    relay, until_ms = stage.relays()[0], now_ms() + ROSTER_PATIENCE_MS
+    while lacking := {it for it in stage.reaches for n in range(last + 1) if (it, n) not in seen}:
+        require(now_ms() < until_ms, f"not every roster up to {last} was served: {sorted(lacking)}")
+        with ThreadPoolExecutor(len(lacking)) as pool:
+            asked = {it: pool.submit(stage.ask, relay, "roster", it) for it in lacking}
+        for reach, answer in asked.items():
+            if answer.result().status == 200:
+                roster = parse_json(answer.result().body, dict)
+                seen[reach, roster["generation"]] = roster["from_epoch"]
+        time.sleep(ROSTER_POLL_S)
+
+
+def _table_row(desk: Path, station: str) -> dict[str, str]:
+    with open(desk / f"table-{station}.csv", "w", newline="") as file:
+        csv.writer(file).writerows([("raw_mm", "level_mm"), *section_table(station)])
+    return {"action": "calibrate", "name": station, "value": f"table-{station}.csv"}
+
+
+def _write_list(path: Path, rows: list[dict[str, str]]) -> Path:
+    with open(path, "w", newline="") as file:
+        writer = csv.DictWriter(file, list(dict.fromkeys(name for row in rows for name in row)))
+        writer.writeheader()
+        writer.writerows(rows)
+    return path
+
+
+def _carry_out(
+    stage: Stage, leavers: dict[str, list[str]], ending: str, with_tables: bool = False
+) -> None:
+    desk, pairs, rows = stage.basin.directory.parent, [], []
     for reach, names in leavers.items():
         newcomers = stage.basin.plan.station_names(reach, spares=len(names))[-len(names) :]
         pairs += list(zip(names, newcomers, strict=True))
         if staying := [liar for liar in stage.liars(reach) if liar not in names]:
-            rows.append(["retire", "", "", "", " ".join(staying)])
-    rows += [["swap", outgoing, incoming, "yes", ""] for outgoing, incoming in pairs]
-    with open(desk / "today.csv", "w", newline="") as file:
-        csv.writer(file).writerows(rows)
+            rows.append({"action": "retire", "without": " ".join(staying)})
+    for outgoing, incoming in pairs:
+        rows.append({"action": "swap", "out": outgoing, "in": incoming, "guarded": "yes"})
+        if with_tables:
+            rows.append(_table_row(desk, incoming))
+    today = _write_list(desk / "today.csv", rows)
 
     began_ms = now_ms()
-    stage.basin.command("plan", str(desk / "today.csv"), f"--output={desk / 'today.plan'}")
+    stage.basin.command("plan", str(today), f"--output={desk / 'today.plan'}")
     planned_ms = now_ms()
     (desk / "vault").mkdir()
     key = shutil.move(stage.basin.directory / "authority.key", desk / "vault")

@@ -16,7 +16,7 @@ from ..judge import Rule, Verdict, judge, ledger
 from ..judge.outages import Limits
 from ..reading import UNKNOWN, Malformed
 from ..rig import sandbox
-from ..rig.basin import Basin, Plan, RigError, exit_on_signals
+from ..rig.basin import Basin, RigError, exit_on_signals
 from ..rig.carrier import Carrier
 from ..rig.faults import Faults
 from ..rig.links import Links
@@ -27,6 +27,8 @@ from .stage import CLOSING_EPOCHS, Failed, Stage
 
 TRACE_SECONDS = 3600
 LIAR_ERROR_MM = 1000
+NEAR_LIAR_ERROR_MM = 450
+"""Within the tolerance, so that only the count of honest reports keeps a level in range."""
 SPARES = 2
 ALWAYS_TESTED = Rule.UNIQUE, Rule.IN_ORDER, Rule.ONE_KEY
 TESTED_IF_HEALED = Rule.SAVED, Rule.ON_TIME
@@ -36,7 +38,7 @@ def perform(scenario: Scenario, directory: Path, seed: int, binaries: Path) -> l
     """Returns what went wrong. The history is judged even if the script did not reach its end."""
     draw = random.Random(f"{scenario.name} {seed}")
     plan = scenario.plan
-    traces = _write_traces(directory / "traces", plan, draw)
+    traces = _write_traces(directory / "traces", scenario, draw)
     with (
         sandbox.port_block() as base_port,
         Links(scenario.link) if scenario.link else contextlib.nullcontext() as links,
@@ -71,9 +73,11 @@ def perform(scenario: Scenario, directory: Path, seed: int, binaries: Path) -> l
     ]
 
 
-def _write_traces(directory: Path, plan: Plan, draw: random.Random) -> Path:
+def _write_traces(directory: Path, scenario: Scenario, draw: random.Random) -> Path:
     directory.mkdir()
-    gauges = Gauges(TRACE_SECONDS, errors_mm=dict.fromkeys(plan.liars, LIAR_ERROR_MM))
+    plan, need_tables = scenario.plan, scenario.is_calibrated
+    errors_mm = dict.fromkeys(plan.liars, NEAR_LIAR_ERROR_MM if need_tables else LIAR_ERROR_MM)
+    gauges = Gauges(TRACE_SECONDS, errors_mm=errors_mm, need_tables=need_tables)
     for reach in plan.reach_names():
         names = plan.station_names(reach, spares=plan.stations if reach == "r01" else SPARES)
         gauges.write(directory, names, synthetic_river(draw), draw)

@@ -9,7 +9,7 @@ from ..client.http import get
 from ..client.recorder import Recorder
 from ..client.survey import sweep
 from ..cluster import RELAY, WITNESS, Process, Quorum
-from ..history import Answer, HistoryWriter, now_ms, sleep_until
+from ..history import Answer, Calibration, HistoryWriter, now_ms, sleep_until
 from ..judge.evidence import GRACE_MS
 from ..judge.outages import Limits
 from ..reading import SIGNED, UNKNOWN, Outcome, Reach, parse_json
@@ -141,11 +141,14 @@ class Stage:
             epochs = range(reach.first_epoch, reach.epoch_at(now_ms()))
             self.expectations.append(Expectation(reach, epochs, SIGNED))
 
-    def ask(self, server: str, path: str) -> Answer:
-        path = f"/v1/reaches/{self.reach.reach}/{path}"
-        answer = get(self.process(server), path, self.reach)
+    def ask(self, server: str, path: str, reach: str | None = None) -> Answer:
+        asked = self.reaches[reach or self.reach.reach]
+        answer = get(self.process(server), f"/v1/reaches/{asked.reach}/{path}", asked)
         self._history.append(answer)
         return answer
+
+    def note(self, calibration: Calibration) -> None:
+        self._history.append(calibration)
 
     def final_outcome(self, server: str, epoch: int) -> Outcome | None:
         answer = self.ask(server, f"epochs/{epoch}")
