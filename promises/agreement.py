@@ -76,7 +76,7 @@ async def real_patient(rig: Rig) -> None:
 async def three_lying_witnesses(rig: Rig) -> None:
     """Three witnesses equivocate with the liars. Nobody is out, so the fourth must keep each
     reading unique, and each bound true."""
-    await rig.up(liars=gang("equivocate") | {"w2": "equivocate", "w3": "equivocate"})
+    await rig.up(witnesses=4, liars=gang("equivocate") | {"w2": "equivocate", "w3": "equivocate"})
     await rig.epochs(30)
     await end(rig, "too many witnesses faulty")
 

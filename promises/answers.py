@@ -5,6 +5,7 @@ import math
 import re
 from urllib.parse import parse_qsl, urlsplit
 
+from brackets import judge_alert
 from conditions import ABSENT, GRACE_EPOCHS, witness_quorum
 from evidence import judge_bound, judge_history, judge_reports
 from record import is_genuine, outcomes_in, page_text, reading_text, verifies
@@ -69,6 +70,7 @@ class Answers:
         if url.path.startswith("/alerts/") and status == 200:
             identifier = re.search("<identifier>([^<]*)", body)[1]
             self.check(97, self.alerts.setdefault(identifier, body) == body, "two messages share an identifier", evidence)
+            judge_alert(self, body, evidence)
         if url.path == "/healthz":
             return self.judge_health(answer)
         if url.path == "/v1/reaches":
@@ -130,6 +132,12 @@ class Answers:
         if it["status"] == "signed":
             is_sound = is_sound and is_genuine(self.reaches[reach]["public_key"], it)
         self.check(10, is_sound, "an honest server gave an outcome that does not verify", evidence)
+        if it["status"] == "signed":
+            datum = (self.world.scale(reach, it["epoch"]) or {}).get("datum")
+            self.check(121, it.get("datum") == datum, "a reading does not name its datum", evidence)
+        if it.get("undecided"):
+            is_closed = it["status"] == "unknown" and self.world.tick(reach, it["epoch"]) < t
+            self.check(118, is_closed, "an outcome that is known, or still to come, is undecided", evidence)
         if self.nodes[name].role == "relay" and self.world.standing(reach, it["epoch"]).lying_witnesses:
             is_true = is_sound and not (it["status"] == "missed" and (reach, it["epoch"]) in self.saved)
             self.check(30, is_true, "a relay passed on a lie", evidence, self.world.excuse_final(reach, it["epoch"]))

@@ -131,6 +131,9 @@ class Clients:
             for callback in self.on_reading:
                 callback(outcome)
             self.rig.spawn(self.ask_stations(reach, epoch))
+            if (reach, epoch - 1) not in self.seen:  # A stream that has said `unknown` does not bring the reading.
+                for witness in (it for it in self.rig.witnesses() if "dead" not in it.faults):
+                    self.rig.spawn(self.get(witness, f"/v1/reaches/{reach}/epochs?from={epoch - 30}&to={epoch - 1}"))
 
     async def ask_stations(self, reach, epoch):
         stations = [it for it in self.rig.stations(reach, left=True) if "dead" not in it.faults]
@@ -252,7 +255,9 @@ class Clients:
             await asyncio.sleep(self.random.uniform(1, 2) * self.rig.period_s)
             sent = now()
             status, output, errors = await self.rig.basin("fleet", self.rig.dir, "--json", "--check")
-            self.record.add("fleet", sent=sent, status=status, reaches=parse(output or "[]"), errors=errors[-300:])
+            shown = parse(output or "[]")
+            self.record.add("fleet", sent=sent, status=status, reaches=shown, errors=errors[-300:])
+            await self.rig.vouch_where_asked(shown)
 
     async def greet(self, node):
         """Asks a node that is starting, from the moment that its port opens."""
@@ -294,7 +299,10 @@ class Clients:
                         writer.write(struct.pack(">HHHBBHH", 1, 0, 6, 1, 4, 16 * place, 14))
                         values = struct.unpack(">9xHHiIQ4H", await reader.readexactly(37))
                         names = "quality heartbeat level_mm age_ms epoch alarm skipped forgeries number"
-                        self.record.add("dam", sent=sent, reach=reach, **dict(zip(names.split(), values)))
+                        read = dict(zip(names.split(), values), t=now())
+                        writer.write(struct.pack(">HHHBBHH", 1, 0, 6, 1, 4, 32768 + 16 * place, 10))
+                        low, high, epoch = struct.unpack(">9xii4xQ", await reader.readexactly(29))
+                        self.record.add("dam", sent=sent, reach=reach, **read, low_mm=low, high_mm=high, bracket_epoch=epoch)
                     await asyncio.sleep(0.2)
             except BROKEN:
                 self.dam_losses += 1

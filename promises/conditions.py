@@ -12,7 +12,8 @@ from types import SimpleNamespace
 GRACE_EPOCHS = 2
 FIREWALL_MS = 200  # A cut is recorded before it takes hold.
 ABSENT = ("dead", "paused", "cut")
-KEY_LOST = "half of the stations and two witnesses lost their disks together"
+KEY_LOST = "half of the stations lost their disks, and under three witnesses kept theirs"
+PARTS = 3  # So many witnesses' parts open a share.
 
 
 def witness_quorum(count):
@@ -62,6 +63,10 @@ class Conditions:
     def roster(self, reach, epoch):
         rosters = self.rosters[reach]
         return rosters[max((n for n, it in rosters.items() if it["from_epoch"] <= epoch), default=min(rosters))]
+
+    def scale(self, reach, epoch):
+        """The calibration that is in force, or None."""
+        return next((it for it in self.lines["calibration"] if it["reach"] == reach and it["from_epoch"] <= epoch), None)
 
     def members(self, reach, epoch):
         roster = self.roster(reach, epoch)
@@ -130,7 +135,7 @@ class Conditions:
     def excuse_unique(self, reach, epoch):
         it = self.standing(reach, epoch)
         is_promised = len(it.lying_witnesses) <= max(1, most_lying_witnesses(len(it.witnesses))) or it.is_within and it.witnesses_up
-        return None if is_promised else "two witnesses lying"
+        return None if is_promised else "too many witnesses lying"
 
     def excuse_range(self, reach, epoch):
         it = self.standing(reach, epoch)
@@ -149,7 +154,7 @@ class Conditions:
         for t in sorted(t for times in self.disks.values() for t in times):
             roles = collections.Counter(self.nodes[name].role for name, times in self.disks.items()
                                         if any(t - self.period < it <= t for it in times))
-            if roles["station"] > self.most_faulty and roles["witness"] >= 2:
+            if roles["station"] > self.most_faulty and self.basin.witnesses - roles["witness"] < min(PARTS, self.basin.witnesses - 1):
                 return t
         return math.inf
 
@@ -161,9 +166,8 @@ class Conditions:
         return max((it.end for it in self.spells[name] if it.what == "dead" and it.end <= t), default=t)
 
     def excuse_order(self, reach, epoch):
-        """Only an epoch whose permit the witnesses lack after its deadline may be overtaken."""
-        it = self.standing(reach, epoch)
-        return "a lying witness may hide a permit" if it.lying_witnesses else None if it.has_witnesses else "too few witnesses up"
+        """Epochs close in order on any network, with no time limit."""
+        return self.excuse_final(reach, epoch)
 
     def has_witnesses(self, reach, since, until):
         epochs = range(self.epoch_at(reach, since), self.epoch_at(reach, until) + 1)

@@ -65,7 +65,7 @@ def judge_reports(judge: Judge, answer: dict, reach: str, epoch: int) -> None:
         excuse = world.excuse_final(reach, epoch)
         judge.check(100, is_right, "a reading's reports are not kept", evidence, excuse)
         return
-    level, voucher = body["level_mm"], body.get("voucher")
+    level, voucher = body.get("level_mm"), body.get("voucher")
     # The API's description makes the voucher optional. Nobody can check the answer without one.
     excuse = "the relay was still catching up" if judge.met_starting(answer, reach) else None
     judge.check(100, voucher, "reports come without a voucher", evidence, excuse)
@@ -77,12 +77,12 @@ def judge_reports(judge: Judge, answer: dict, reach: str, epoch: int) -> None:
         judge.reaches[reach]["public_key"], voucher_text(voucher), voucher["signature"]
     )
     is_of_reading = (body["reach"], body["epoch"]) == (reach, epoch) and (
-        level in judge.readings.get((reach, epoch), {})
+        not is_owed if level is None else level in judge.readings.get((reach, epoch), {})
     )
     is_whole = is_vouched and voucher["from_epoch"] <= epoch and is_of_reading
     judge.check(100, is_whole, "reports come with a wrong reading or voucher", evidence)
-    bound = bound_of(level, list(levels.values()), world.most_faulty)
-    is_exact = len(levels) == len(body["reports"]) and body["bound_mm"] == bound
+    bound = None if level is None else bound_of(level, list(levels.values()), world.most_faulty)
+    is_exact = len(levels) == len(body["reports"]) and body.get("bound_mm") == bound
     judge.check(100, is_exact, "the bound is not that of the reports", evidence)
     for it in body["reports"]:
         station, shown = it["station"], judge.describe(answer, f"with {it}")

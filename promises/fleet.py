@@ -24,7 +24,8 @@ def judge_fleet(judge: Judge, line: dict) -> None:
         judge.check(102, not is_worse, "the worst reach is not first", evidence)
     is_safe = is_whole and all(
         it["signing"]
-        and it["margin"] >= SAFE_MARGIN
+        and it["margin"] >= min(SAFE_MARGIN, judge.world.most_faulty)
+        and it["relays_up"]
         and it["witnesses_up"] > witness_quorum(len(it["witnesses"]))
         for it in shown
     )
@@ -37,6 +38,7 @@ def judge_reach(judge: Judge, line: dict, shown: dict) -> None:
     world, reach = judge.world, shown["reach"]
     states = [it["state"] for it in shown["stations"]]
     figures = {it: shown[it] for it in ("reach", "signing", "margin", "witnesses_up", "notes")}
+    figures["relays_up"] = shown["relays_up"]
     evidence = f"at {judge.when(line['t'])}: {figures}"
     is_formed = set(states) <= STATES and shown["margin"] == states.count("ok") - world.quorum
     judge.check(102, is_formed, "the margin is not that of the states", evidence)
@@ -54,6 +56,11 @@ def judge_reach(judge: Judge, line: dict, shown: dict) -> None:
     can_see = world.has_witnesses(reach, *span) and not any(
         world.was(it, ("cut",), line["sent"], line["t"]) for it in relays
     )
+    serving = sum(not world.was_all_along(it, ABSENT, *span) for it in relays)
+    judge.check(103, shown["relays_up"] <= serving, "an absent relay is up", evidence)
+    serving = sum(not judge.nodes[it].liar and judge.is_fit(it, reach, *span) for it in relays)
+    if can_see and all(world.standing(reach, it).is_within for it in epochs):
+        judge.check(103, shown["relays_up"] >= serving, "a sound relay is down", evidence, doubt)
     if can_see and all(world.standing(reach, it).is_within for it in epochs):
         least = sum(not judge.nodes[it].liar and judge.is_fit(it, reach, *span) for it in witnesses)
         down = [(it["name"], it["why"]) for it in shown["witnesses"] if not it["up"]]

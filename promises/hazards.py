@@ -203,10 +203,10 @@ async def new_relay_cut_off(rig):
 
 @scenario
 async def witness_clocks_ahead(rig):
-    """Three witnesses' clocks, and then all four, are ahead together for a few seconds (5, 36)."""
+    """Four witnesses' clocks, and then all five, are ahead together for a few seconds (5, 36)."""
     await rig.up()
     rig.give_own_clock(*rig.witnesses())
-    for count, by_s, rest in ((3, 30, 20), (4, 86_400, 10)):
+    for count, by_s, rest in ((4, 30, 20), (5, 86_400, 10)):
         await rig.epochs(5)
         for step_s, epochs in ((by_s, 4), (0, rest)):
             for witness in rig.witnesses()[:count]:

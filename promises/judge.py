@@ -13,11 +13,12 @@ import re
 from types import SimpleNamespace
 
 from answers import DUE_MS, HEALED_MS, PAGE_EPOCHS, Answers, brief
+from brackets import BRACKETED, GOOD, judge_gate
 from conditions import ABSENT, GRACE_EPOCHS, Conditions
 from fleet import judge_fleet
 from record import is_genuine, outcomes_in, reading_text
 
-PROMISES = range(1, 114)
+PROMISES = range(1, 124)
 EXAMPLES = 3
 UNVERIFIED, NO_AGE = 4, 2**32 - 1
 QUESTION_MS = 250  # A dam's age may be too high by the time that its question took to reach the witnesses.
@@ -148,6 +149,10 @@ class Judge(Answers):
         self.judge_exports()
         for it in self.lines["fleet"]:
             judge_fleet(self, it)
+        for it in self.lines["crests"]:
+            for name, levels in it["kept"].items():
+                crest = max(self.traced(name, it["reach"], epoch) for epoch in it["epochs"])
+                self.check(123, crest in levels, "a cut-off station's crest is lost", f"{name}: {crest} mm, and kept {levels}")
         for it in self.lines["check"]:
             self.check(it["promise"], it["holds"], it["what"], it["evidence"], it["excuse"])
         self.count()
@@ -156,9 +161,10 @@ class Judge(Answers):
     # Epochs
 
     def traced(self, name, reach, epoch):
-        """What a station's gauge showed at the tick, or None."""
+        """What a station's gauge showed at the tick, through its table, or None."""
         trace, second = self.world.basin.traces[name], (self.world.tick(reach, epoch) - self.world.basin.trace_start_ms) // 1000
-        return trace[min(max(0, second), len(trace) - 1)]
+        stage, scale = trace[min(max(0, second), len(trace) - 1)], self.world.scale(reach, epoch)
+        return stage and stage + (scale["zeros_mm"][name] if scale else 0)
 
     @functools.cache
     def honest_range(self, reach, epoch):
@@ -180,6 +186,9 @@ class Judge(Answers):
         if readings:
             self.check(1, len(readings) == 1, "two readings were signed", lambda: f"{label}: {shown()}",
                        world.excuse_unique(*place))
+        if len(standing.lying_witnesses) == 2 and len(standing.witnesses) >= 5:
+            self.check(119, len(readings) + (place in self.missed) <= 1, "two lying witnesses got two outcomes",
+                       lambda: f"{label}: {shown()}")
         low, high = self.honest_range(*place)
         for level in readings:
             off = max(low - level, level - high, 0)
@@ -227,10 +236,11 @@ class Judge(Answers):
         for epoch in reversed(self.epochs(reach)):
             seen = self.published.get((reach, epoch))
             if seen and later:
-                self.check(4, seen.t < later.t + 500, "a reading was first published after a later one",
-                           lambda: f"{reach} epoch {epoch} at {self.when(seen.t)}, but "
-                                   f"{later.outcome['epoch']} at {self.when(later.t)}",
-                           self.world.excuse_order(reach, epoch))
+                for promise in (4, 117):
+                    self.check(promise, seen.t < later.t + 500, "a reading was first published after a later one",
+                               lambda: f"{reach} epoch {epoch} at {self.when(seen.t)}, but "
+                                       f"{later.outcome['epoch']} at {self.when(later.t)}",
+                               self.world.excuse_order(reach, epoch))
             later = seen if seen and (not later or seen.t < later.t) else later
 
     def judge_end(self, reach):
@@ -354,7 +364,7 @@ class Judge(Answers):
         return found
 
     def judge_dam(self):
-        world, last, beats = self.world, {}, {}
+        world, last, good, beats = self.world, {}, {}, {}
         for start in self.lines["dam-start"]:
             sources = [it for it in start["sources"] if not self.nodes[it].liar]
         conflicts = self.conflicts(sources) if self.lines["dam"] else {}
@@ -362,10 +372,12 @@ class Judge(Answers):
             reach, before = it["reach"], last.get(it["reach"], it)
             if world.was("dam", ("dead",), before["sent"], it["t"]):
                 before = it
+                good.pop(reach, None)
             last[reach] = it
 
             def evidence():
-                shown = " ".join(f"{name}={it[name]}" for name in ("quality", "level_mm", "epoch", "age_ms", "heartbeat"))
+                shown = " ".join(f"{name}={it[name]}" for name in (
+                    "quality", "level_mm", "epoch", "age_ms", "heartbeat", "low_mm", "high_mm", "bracket_epoch"))
                 return f"at {self.when(it['t'])} the dam showed {shown}"
 
             beat = beats[reach] = beats[reach] if reach in beats and beats[reach]["heartbeat"] == it["heartbeat"] else it
@@ -373,18 +385,21 @@ class Judge(Answers):
             self.check(59, it["number"] == int(reach[1:]) and is_beating, "the heartbeat stopped", evidence)
             readings, tick = self.readings.get((reach, it["epoch"]), {}), world.tick(reach, it["epoch"])
             if it["quality"] and it["t"] < world.end - self.period and it["epoch"]:
-                self.check(56, it["level_mm"] in readings and it["epoch"] >= before["epoch"],
-                           "the dam holds a level that was not signed, or went back", evidence)
-                self.check(58, it["quality"] != 1 or it["sent"] < tick + 2 * self.period + 5, "an old level is good", evidence)
+                self.check(56, (it["level_mm"] in readings or it["quality"] != GOOD) and it["epoch"] >= before["epoch"],
+                           "the dam calls a level good that was not signed, or went back", evidence)
+                self.check(58, it["quality"] not in (GOOD, BRACKETED) or it["sent"] < tick + 2 * self.period + 5, "an old level is good", evidence)
                 self.check(59, it["sent"] - 5 <= tick + it["age_ms"], "the age is too low", evidence)
                 is_unverified = it["quality"] in (3, UNVERIFIED) and it["age_ms"] == NO_AGE
                 self.check(59, is_unverified or tick + it["age_ms"] <= it["t"] + QUESTION_MS, "the age is too high", evidence)
                 self.check(56, it["epoch"] == before["epoch"] or before["sent"] < tick + 2 * self.period + 5,
                            "the dam took a reading that was not fresh", evidence)
-            if before["epoch"] and it["t"] < world.end - self.period:
-                between = range(before["epoch"] + 1, it["epoch"])
+            if it["t"] < world.end - self.period:
+                judge_gate(self, before, it, sources, evidence)
+            if it["quality"] == GOOD and it["t"] < world.end - self.period:
+                earlier, good[reach] = good.get(reach, it), it
+                between = range(earlier["epoch"] + 1, it["epoch"])
                 least = sum((reach, epoch) not in self.saved for epoch in between)
-                self.check(86, least <= it["skipped"] - before["skipped"] <= len(between), "the dam miscounts", evidence)
+                self.check(86, least <= it["skipped"] - earlier["skipped"] <= len(between), "the dam miscounts", evidence)
             if it["sent"] > conflicts.get(reach, math.inf) + DUE_MS:
                 self.check(60, it["alarm"] and it["quality"] == 3, "two readings raised no alarm, or it did not last", evidence)
             if it["alarm"]:
@@ -395,7 +410,8 @@ class Judge(Answers):
                         and self.served.get((name, reach, epoch), [math.inf])[0] < tick + self.period]
             if carriers and tick > start["t"] + self.period and it["quality"] != 3 \
                     and not world.was("dam", ABSENT, world.tick(reach, epoch - GRACE_EPOCHS), it["t"]):
-                self.check(57, it["epoch"] >= epoch, "the dam lacks a reading that an honest source had in time",
+                is_too_wide = it["bracket_epoch"] >= epoch and it["high_mm"] - it["low_mm"] > world.basin.tolerance_mm
+                self.check(57, it["epoch"] >= epoch or is_too_wide, "the dam lacks a reading that an honest source had in time",
                            lambda: f"{carriers[0]} had epoch {epoch}; {evidence()}")
 
     def judge_exports(self):
@@ -424,6 +440,7 @@ class Judge(Answers):
             attacks[it["node"]] = max(attacks[it["node"]], counted)
         counts["attacks by liars"] = attacks.total()
         names = {"dead": "kills", "paused": "pauses", "cut": "cuts", "clock": "clock steps", "slow": "slow links"}
+        counts["vouches"] = len(self.lines["vouch"])
         counts["stalls"] = len(self.lines["radio-stall"])
         counts["recorder stalls over 250 ms"] = sum(it["ms"] > 250 for it in self.lines["stall"])
         counts.update(names[it["what"]] for it in self.lines["fault"] if it["on"] and it["what"] in names)

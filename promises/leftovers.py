@@ -74,7 +74,8 @@ async def slow_stations(rig):
 async def two_lying_witnesses(rig):
     """Two of four witnesses equivocate with the liars, while the honest are parted in two (63).
     The dam follows both sides, and is restarted."""
-    await rig.up(liars=gang("equivocate") | {"w2": "equivocate"}, dam=[f"r01-s{number:02}" for number in range(5, 11)])
+    await rig.up(witnesses=4, liars=gang("equivocate") | {"w2": "equivocate"},
+                 dam=[f"r01-s{number:02}" for number in range(5, 11)])
     stations, (w3, w4) = rig.stations(), rig.witnesses()
     await rig.epochs(8)
     rig.split([*stations[:3], w3], [*stations[3:], w4])
@@ -87,7 +88,7 @@ async def two_lying_witnesses(rig):
 async def hoard_and_old_disks(rig):
     """One witness hoards and one is cut off. As a client gets a reading, all else is killed, and an honest
     witness comes back on a disk from before it (11)."""
-    await rig.up(liars=gang("hoard"))
+    await rig.up(witnesses=4, liars=gang("hoard"))
     w2, w3, w4 = rig.witnesses()
     for _ in range(3):
         await rig.epochs(5)
@@ -265,8 +266,8 @@ def without_votes(file):
     A line ends with that round, the record's hash of 32 bytes, the number of votes, and the votes."""
     rosters = []
     for line in map(base64.b64decode, file.split()):
-        end = next(end for votes in (3, 4) if line[end := -1 - votes * VOTE_BYTES] == votes and all(
-            seat < 4 for seat in line[end + 1::VOTE_BYTES]))
+        end = next(end for votes in (4, 5) if line[end := -1 - votes * VOTE_BYTES] == votes and all(
+            seat < 5 for seat in line[end + 1::VOTE_BYTES]))
         rosters.append(line[:end - 33] + line[end - 32:end])
     return rosters
 

@@ -158,7 +158,7 @@ async def two_witnesses_destroyed(rig: Rig) -> None:
     for witness in kept:
         rig.fault(witness, "recovering", True)
     sent = now()
-    if await order(rig, 96, "recover", rig.dir, "--out", "w1,w2", "--in", "w5,w6", "--yes"):
+    if await order(rig, 96, "recover", rig.dir, "--out", "w1,w2", "--in", "w6,w7", "--yes"):
         rig.record.add("recovery", sent=sent)
         for witness in (it for it in rig.nodes.values() if it.role == "witness"):
             witness.is_member = witness not in lost

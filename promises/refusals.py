@@ -76,7 +76,7 @@ async def all_clocks_corrected(rig: Rig) -> None:
     await set_clocks(rig, nodes, 0)
     rig.start(rig.dam)
     await check_stopped(rig, 93, "a reach signed though all its clocks had jumped")
-    for witness in rig.witnesses()[:3]:
+    for witness in rig.witnesses()[:4]:
         status, _, errors = await rig.basin("confirm-clock", witness.home / "config.toml")
         rig.check(93, status == 0, "confirm-clock failed", errors)
     for node in nodes:
@@ -93,7 +93,7 @@ async def all_clocks_corrected(rig: Rig) -> None:
 async def reinstalled_witnesses(rig: Rig) -> None:
     """A witness loses its mark with its disk, and is then needed. Another does so beside a dead
     one, until its keeper vouches for the roster."""
-    await rig.up(liars=gang("hoard", stations=2, witness=False))
+    await rig.up(witnesses=4, liars=gang("hoard", stations=2, witness=False))
     w1, w2, _, w4 = rig.witnesses()
     await rig.epochs(4)
     await rig.at_next_reading(lambda: rig.reinstall(w1))

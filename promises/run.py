@@ -19,6 +19,7 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 import agreement  # noqa: F401 (each adds its scenarios)
+import floods  # noqa: F401
 import hazards  # noqa: F401
 import leftovers  # noqa: F401
 import orders  # noqa: F401

@@ -48,7 +48,7 @@ async def witnesses_restart_behind_nat(rig: Rig) -> None:
         path.write_text(str(NAT_IDLE_S))
     rig.tests(32, 35, 104)
     for epochs in (0, 0.3, 1, 5) * 3:
-        some = rig.random.sample(rig.witnesses(), rig.random.choice([1, 1, 3]))
+        some = rig.random.sample(rig.witnesses(), rig.random.choice([1, 1, 4]))
         await upset(rig, some, epochs, kinds=("kill", *STOPS))
         await rig.epochs(5)
     await end(rig)

@@ -126,7 +126,7 @@ async def blackouts(rig):
 async def two_witness_disks(rig):
     """No liars. One witness is down; then the power fails, and two others lose their disks. Three
     witnesses are started before the stations, as the manual says."""
-    await rig.up()
+    await rig.up(witnesses=4)
     w1, w2, w3, w4 = rig.witnesses()
     await rig.epochs(5)
     rig.kill(w4)
@@ -158,12 +158,12 @@ async def all_witness_disks(rig):
 
 @scenario
 async def witness_disks_while_running(rig):
-    """No liars, and the stations stay up. Witnesses lose their disks two, three and four at a time."""
+    """No liars, and the stations stay up. Witnesses lose their disks two, three, four and five at a time."""
     await rig.up()
     witnesses = rig.witnesses()
     rig.back_up(*witnesses)
     await rig.swap(rig.stations()[0])
-    for count, how in ((2, "emptied"), (3, "rolled back"), (4, "rolled back"), (4, "emptied")):
+    for count, how in ((2, "emptied"), (3, "rolled back"), (4, "emptied"), (5, "rolled back"), (5, "emptied")):
         await rig.epochs(8)
         await rig.at_next_reading(lambda: rig.lose_disk(how, *witnesses[:count]))
         rig.start(*witnesses)
@@ -175,12 +175,13 @@ async def witness_disks_while_running(rig):
 
 @scenario
 async def half_the_disks(rig):
-    """No liars. Half of the stations and two witnesses lose their disks together."""
+    """No liars. Half of the stations lose their disks together with two witnesses, and later with three."""
     await rig.up()
     await rig.epochs(5)
-    rig.lose_disk("emptied", *rig.stations()[:5], *rig.witnesses()[:2])
-    await rig.heal()
-    await rig.epochs(15)
+    for count in (2, 3):
+        rig.lose_disk("emptied", *rig.stations()[:5], *rig.witnesses()[:count])
+        await rig.heal()
+        await rig.epochs(15)
     await end(rig, KEY_LOST)
 
 
@@ -368,7 +369,7 @@ for strategy in ("plead", "hoard", "mixed", "false-history", "equivocate", "floo
 async def hoard_and_one_disk(rig):
     """One witness lies and one is cut off. As a client gets a reading, all else is killed, and one
     honest witness loses its disk."""
-    await rig.up(liars=gang("hoard"))
+    await rig.up(witnesses=4, liars=gang("hoard"))
     w2, w3, w4 = rig.witnesses()
     for _ in range(3):
         await rig.epochs(5)

@@ -5,8 +5,9 @@ import json
 import re
 from datetime import datetime
 
+from brackets import GOOD_BOUND_MM
 from record import is_genuine, now, outcomes_in
-from rig import HYSTERESIS_MM, STAGES
+from rig import DATUM_MM, HYSTERESIS_MM, STAGES
 
 SCENARIOS = {}
 STOPS, DISKS = ("kill", "pause", "cut"), ("emptied", "rolled back")
@@ -120,7 +121,8 @@ async def check_alerts(rig, relay):
         _, alert, _ = await rig.clients.get(relay, path)
         reading = dict(re.findall(r"basin:(\w+)</valueName><value>([^<]*)", alert)) | {"status": "signed"}
         severity = re.search(r"<severity>(\w+)", alert)[1], "AllClear" in alert
-        rig.check(67, is_genuine(key, reading), "an alert does not carry a signed reading", reading)
+        is_bracket = {"low_mm", "high_mm"} <= set(reading) and "level_mm" not in reading  # The judge holds it to the gauges.
+        rig.check(67, is_bracket or is_genuine(key, reading), "an alert carries neither a signed reading nor a bracket", reading)
         had_gap = any((relay.name, "r01", it) in rig.clients.lacked for it in range(since + 1, listed[path])) if since else False
         rig.check(68, severity != before, "an alert was repeated", f"{relay.name}: {path}",
                   "the relay lacked epochs of the flood" if had_gap and "AllClear" not in alert else None)
@@ -144,7 +146,10 @@ async def check_standing_alert(rig, relay):
     alert = (await rig.clients.get(relay, path))[1] if epoch else "AllClear"
     stands = None if "AllClear" in alert else re.search(r"<severity>(\w+)", alert)[1]
     rank = [None, *(severity for _, _, severity in STAGES)].index(stands)
-    least, most = (sum(latest["level_mm"] >= mm - below for _, mm, _ in STAGES) for below in (0, HYSTERESIS_MM))
+    # The bracket is within the bound of the level. It may add to a warning, and overrules a level with a wide bound.
+    level, bound = latest["level_mm"] - DATUM_MM * ("datum" in latest), latest.get("bound_mm", 0)
+    ends = level - bound * (bound > GOOD_BOUND_MM), level + bound + HYSTERESIS_MM
+    least, most = (sum(it >= mm for _, mm, _ in STAGES) for it in ends)
     rig.check(87, least <= rank <= most, "the standing alert does not fit the river",
               f"{relay.name}: {stands} since epoch {epoch}, at {latest['level_mm']} mm")
     if stands:

@@ -17,7 +17,7 @@ async def check_new_share(rig, node):
 
 @scenario
 async def witness_swaps_past_old_history(rig):
-    """Only the first witnesses hold the oldest readings, and all four are swapped in a row, each switched off at once.
+    """Only the first witnesses hold the oldest readings, and all five are swapped in a row, each switched off at once.
     Each newcomer then loses its disk, and copies no old history until a swap has waited for that (114)."""
     Past.seconds = 2 * 720
     await rig.up(stations=5, per_s=10)
