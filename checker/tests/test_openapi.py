@@ -32,7 +32,7 @@ not_a_server_error.expected-statuses = ["2xx", "4xx", "503"]
 [[operations]]
 include-operation-id = [
     "listOutcomes", "listPages", "listMissedProofs", "listReports", "getHistory", "handInOrder",
-    "handInApplication", "checkHistory",
+    "handInApplication", "checkHistory", "listUndecidedProofs",
 ]
 checks.positive_data_acceptance.expected-statuses = ["2xx", "400", "404", "503"]
 """
