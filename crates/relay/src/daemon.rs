@@ -81,11 +81,13 @@ impl Relay {
             reaches: Vec::new(),
             wrap: Arc::new(|router| router),
             residents: None,
-            receipts_key: crate::receipts::own_key(&config.pin_dir),
+            receipts_key: None,
             stages: Stages::open(&config.pin_dir),
             alerts: AlertMemory::new(&config.pin_dir),
         };
-        relay.take_in(config).map(|()| relay)
+        relay.take_in(config)?;
+        // Last, so that a relay that refuses its configuration has written nothing.
+        Ok(Self { receipts_key: crate::receipts::own_key(&config.pin_dir), ..relay })
     }
 
     /// Opens the reaches of this configuration that are new, and reads the residents' file.
