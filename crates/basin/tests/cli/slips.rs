@@ -192,7 +192,7 @@ fn a_founding_witness_that_is_given_its_reach_late_gets_a_mark_unless_it_was_rei
         rig.path(&format!("{dir}/identity.r02.mark")).exists()
     };
     join("site");
-    succeeded(rig.shell("cp -a site restored"));
+    succeeded(rig.shell("mkdir restored && cp -a site/identity.key restored"));
     let entry = rig.ok("keygen site/identity.key --show --name w2 --peer localhost:2");
     rig.write("desk/confirmed/w2.toml", &entry);
     for name in ["r02-s01", "r02-s02", "r02-s03"] {
@@ -203,8 +203,7 @@ fn a_founding_witness_that_is_given_its_reach_late_gets_a_mark_unless_it_was_rei
     }
     rig.ok("charter desk r02 --stations 3 --yes --witnesses w1,w2");
     rig.ok("enrol desk");
-    let has_birth_times = rig.path("site").metadata().unwrap().created().is_ok();
-    assert_eq!([join("site"), join("restored")], [has_birth_times, false]);
+    assert_eq!([join("site"), join("restored")], [true, false]);
     succeeded(rig.shell("rm -f site/*r02*"));
     assert!(!join("site"), "it may have voted since");
 }
