@@ -190,10 +190,10 @@ def test_a_quick_liar_cannot_say_that_the_history_begins_later(
 @pytest.mark.parametrize(
     ("caught_up", "roster_text", "refusal", "owed"),
     [
-        (True, "\nrecovery 1 0", "no page is known yet", [3]),
-        (True, "\nrecovery 1 0", "the server is busy", [2]),
-        (False, "\nrecovery 1 0", "no page is known yet", [2]),
-        (True, "", "no page is known yet", [2]),
+        (True, "\nrecovery 1 0", "no_page", [3]),
+        (True, "\nrecovery 1 0", "other", [2]),
+        (False, "\nrecovery 1 0", "no_page", [2]),
+        (True, "", "no_page", [2]),
     ],
 )
 def test_a_stream_goes_on_after_a_recovery(
@@ -213,7 +213,8 @@ def test_a_stream_goes_on_after_a_recovery(
     relay = saying(stream=[reading(3, 1)], **known)
 
     def without_a_page(leaf: str) -> Iterator[bytes]:
-        refused = f"HTTP/1.0 503 Unavailable\r\n\r\n{json.dumps({'error': refusal})}"
+        body = json.dumps({"error": "in any words", "code": refusal})
+        refused = f"HTTP/1.0 503 Unavailable\r\n\r\n{body}"
         return iter([refused.encode()]) if leaf == "latest" else relay(leaf)
 
     assert first(1, connect(without_a_page).stream(after=1)) == owed

@@ -2,7 +2,7 @@
 
 import { isOnDatum } from "./course.js";
 import { setText } from "./gauge.js";
-import { marks } from "./words.js";
+import { direction, marks } from "./words.js";
 
 const STATE_MARKS = { waiting: "…", verified: "✓", stale: "old", forged: "✕" };
 /** Widths, in per cent. The style sheet draws the banks, which stand for the first flood stage. */
@@ -35,7 +35,7 @@ export function drawRivers(gauges) {
       const { state, stage } = gauge;
       Object.assign(row.dataset, { state, severity: stage?.severity ?? "" });
       setText(row.querySelector(".mark"), stage ? marks(stage) : STATE_MARKS[state]);
-      setText(row.querySelector(".way"), gauge.texts().trend.match(/^[↗↘] \w+/)?.[0] ?? "");
+      setText(row.querySelector(".way"), gauge.texts().trend ? direction(gauge) : "");
     });
   }
 }

@@ -37,12 +37,23 @@ export function duration(ms) {
 export const count = (n, one, many = `${one}s`) => `${n}\u00a0${n === 1 ? one : many}`;
 
 /** The relay chooses the earlier reading (crates/residents/src/page/trend.rs). Both readings are checked. */
-export function trend({ earlier, isSteady, latest }) {
+function movement({ earlier, isSteady, latest }) {
   const span_ms = earlier ? latest.time_ms - earlier.time_ms : 0;
   const change_mm = latest.level_mm - earlier?.level_mm;
-  if (span_ms <= 0 || span_ms > OLDEST_TREND_MS || !(isSteady || change_mm)) return "Trend not known yet";
-  if (isSteady && Math.abs(change_mm) < MOST_STEADY_MM) return "→ Steady";
-  return `${change_mm > 0 ? "↗ Up" : "↘ Down"} ${height(change_mm)} in ${duration(span_ms)}`;
+  if (span_ms <= 0 || span_ms > OLDEST_TREND_MS || !(isSteady || change_mm)) return { way: "Trend not known yet" };
+  if (isSteady && Math.abs(change_mm) < MOST_STEADY_MM) return { way: "→ Steady" };
+  return { way: change_mm > 0 ? "↗ Up" : "↘ Down", amount: `${height(change_mm)} in ${duration(span_ms)}` };
+}
+
+export function trend(gauge) {
+  const { way, amount } = movement(gauge);
+  return amount ? `${way} ${amount}` : way;
+}
+
+/** The direction alone, while the river is moving. */
+export function direction(gauge) {
+  const { way, amount } = movement(gauge);
+  return amount ? way : "";
 }
 
 /** One mark for each step of severity, so that the steps differ without their colours. */

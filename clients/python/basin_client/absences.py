@@ -8,11 +8,11 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from .asking import Sources, Unavailable
 from .proofs import Voucher, check_missed, check_page, check_start, check_undecided, check_voucher
-from .source import Deadline, Source
+from .source import Deadline, Refused, Source
 
 LAST_EPOCH = 2**63 - 1
 # How a server refuses `pages/latest` of a young reach. One that is busy has the same status.
-NO_PAGE = "no page is known yet"
+NO_PAGE = "no_page"
 PAGES_BYTES = 80_000
 PROOFS_AT_ONCE = 64
 # A reach signs again within so many epochs of the date of its recovery.
@@ -54,8 +54,8 @@ class Absences:
             try:
                 newest = source.json("pages/latest", deadline)
                 first = check_page(self._reach, self._key, newest).epochs.stop
-            except OSError as fault:
-                if NO_PAGE not in str(fault):
+            except Refused as refusal:
+                if refusal.code != NO_PAGE:
                     raise
             # It refuses this while it is cut off.
             source.json("roster", deadline)

@@ -1,5 +1,6 @@
 """One server's answers, bounded in size and in time, and not yet checked."""
 
+import contextlib
 import csv
 import json
 import time
@@ -15,6 +16,16 @@ from .reading import Outcome
 MAX_LINE_BYTES = 512 * 1024
 # A long answer gets more time, if it comes at this pace at least.
 LEAST_BYTES_PER_S = 8000
+
+
+class Refused(OSError):
+    """An answer with an error's status. Its `code` tells refusals of one status apart."""
+
+    def __init__(self, status: int, body: bytes) -> None:
+        super().__init__(f"HTTP {status}: {body!r}")
+        self.code: object = None
+        with contextlib.suppress(ValueError, LookupError, TypeError):
+            self.code = json.loads(body)["code"]
 
 
 class Deadline:
@@ -70,7 +81,7 @@ class Source:
         try:
             answer = self._opener.open(f"{self._url}/{leaf}", timeout=self._timeout_s)
         except HTTPError as refusal:
-            raise OSError(f"HTTP {refusal.code}: {refusal.read(300)!r}") from None
+            raise Refused(refusal.code, refusal.read(300)) from None
         with answer:
             # Unlike readline, read1 raises an error if an answer in chunks is cut short.
             rest = b""

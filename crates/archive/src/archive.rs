@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
+use basin_reading::warning::Warning;
 use basin_reading::{
     ChainPosition, Epoch, GroupKey, NodeKey, Outcome, Page, ReachId, Roster, Schedule, SignedPage,
     SignedVoucher, Signers,
@@ -52,7 +53,7 @@ pub struct Status {
     pub metrics: BTreeMap<String, u64>,
     /// Those with further labels, in groups that are shared from one status to the next.
     pub samples: Vec<Arc<[Sample]>>,
-    pub warnings: Vec<String>,
+    pub warnings: Vec<Warning>,
     /// Further facts by name, each a JSON value.
     pub documents: BTreeMap<&'static str, String>,
     /// The stations' signed confirmations of each sharing, by its slot in the log.
@@ -93,7 +94,7 @@ struct Shared {
     missed: MissedProofs,
     reports: Reports,
     status: watch::Sender<Arc<Status>>,
-    process_warnings: Mutex<BTreeMap<&'static str, Vec<String>>>,
+    process_warnings: Mutex<BTreeMap<&'static str, Vec<Warning>>>,
     retention: Retention,
     reading_back: Mutex<ReadingBack>,
     unlisted: Mutex<BTreeSet<Epoch>>,
@@ -273,7 +274,7 @@ impl Archive {
 
     /// Warnings about the whole process, which every later status shows too. They replace the last on
     /// their subject.
-    pub fn set_process_warnings(&self, subject: &'static str, warnings: Vec<String>) {
+    pub fn set_process_warnings(&self, subject: &'static str, warnings: Vec<Warning>) {
         lock(&self.0.process_warnings).insert(subject, warnings);
     }
 

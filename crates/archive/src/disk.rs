@@ -5,6 +5,8 @@
 use std::path::Path;
 use std::time::Duration;
 
+use basin_reading::warning::Warning;
+
 use crate::metrics::Sample;
 
 /// Work on one reach's files that takes longer may hang, and other reaches wait for it no more.
@@ -33,9 +35,8 @@ impl DiskSpace {
     }
 
     /// It has no figure, so that it stays the same while the disk fills.
-    pub fn warning(self) -> Option<String> {
-        self.is_low()
-            .then(|| "the disk is over 80% full, and a full disk stops the readings here".into())
+    pub fn warning(self) -> Option<Warning> {
+        self.is_low().then_some(Warning::DiskLow)
     }
 
     pub fn samples(self) -> [Sample; 2] {

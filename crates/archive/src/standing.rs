@@ -23,6 +23,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
+use basin_reading::warning::Warning;
 use basin_reading::{Epoch, Outcome, Page, ReachId};
 
 use crate::wire::ReachJson;
@@ -45,9 +46,9 @@ pub(crate) struct Standing {
     seeking_since: Mutex<Option<Epoch>>,
     /// Of a station or witness, by the boot clock.
     started_at: OnceLock<Duration>,
-    faults: Mutex<BTreeMap<&'static str, String>>,
+    faults: Mutex<BTreeMap<&'static str, Warning>>,
     alerts_good_until: Mutex<Option<Instant>>,
-    process_fault: Mutex<Option<String>>,
+    process_fault: Mutex<Option<Warning>>,
     unopened: Mutex<Vec<Option<ReachId>>>,
     unavailable: Mutex<Vec<ReachJson>>,
 }
@@ -63,7 +64,7 @@ impl Standing {
 impl Archive {
     /// Why this server cannot vouch for the reach, in words for the public. It replaces the last
     /// fault on its subject.
-    pub fn set_fault(&self, subject: &'static str, fault: Option<String>) {
+    pub fn set_fault(&self, subject: &'static str, fault: Option<Warning>) {
         let mut faults = lock(&self.standing().faults);
         faults.remove(subject);
         faults.extend(fault.map(|it| (subject, it)));
@@ -89,11 +90,11 @@ impl Archive {
     }
 
     /// Why the whole process is unhealthy, though this reach may be sound.
-    pub fn set_process_fault(&self, fault: Option<String>) {
+    pub fn set_process_fault(&self, fault: Option<Warning>) {
         *lock(&self.standing().process_fault) = fault;
     }
 
-    pub(crate) fn process_fault(&self) -> Option<String> {
+    pub(crate) fn process_fault(&self) -> Option<Warning> {
         lock(&self.standing().process_fault).clone()
     }
 
@@ -101,10 +102,9 @@ impl Archive {
         lock(&self.standing().unopened).clone()
     }
 
-    pub(crate) fn fault(&self) -> Option<String> {
-        let stopped =
-            || self.alerts_lag_by(ALERTS_GRACE).then_some("its flood alerts have stopped");
-        lock(&self.standing().faults).values().next().cloned().or_else(|| stopped().map(Into::into))
+    pub(crate) fn fault(&self) -> Option<Warning> {
+        let stopped = || self.alerts_lag_by(ALERTS_GRACE).then_some(Warning::AlertsStopped);
+        lock(&self.standing().faults).values().next().cloned().or_else(stopped)
     }
 
     fn alerts_lag_by(&self, lag: Duration) -> bool {

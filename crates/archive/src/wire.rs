@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
+use basin_reading::warning::Code;
 use basin_reading::{
     Datum, Degrees, Epoch, Grade, GroupKey, Member, NodeKey, Nonce, Outcome, Page, Present,
     ReachId, Reading, Roster, Scale, Schedule, Score, Scorecard, Signature, SignedPage,
@@ -34,8 +35,6 @@ pub const MAX_EPOCHS_PER_ANSWER: u64 = 1000;
 pub const MAX_PAGES_PER_ANSWER: u64 = 15;
 /// The most amendments, or proofs of missed runs, in one answer.
 pub const MAX_PROOFS_PER_ANSWER: usize = 64;
-/// How a server that has caught up refuses `latest`. One that has not gives another reason.
-pub const NO_READING_YET: &str = "no reading is known yet";
 
 /// `#[serde(with = "text")]` writes reaches by name, group keys, signatures and proofs in base64,
 /// and identity keys and digests in hex.
@@ -523,6 +522,9 @@ pub struct StatusJson {
     #[serde(flatten)]
     pub reported: ReportedJson,
     pub warnings: Vec<String>,
+    /// One for each warning, in the same order.
+    #[serde(default)]
+    pub warning_codes: Vec<Code>,
     pub documents: BTreeMap<String, serde_json::Value>,
 }
 
@@ -545,4 +547,6 @@ pub const MAX_HEALTH_PER_ANSWER: usize = 4;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ErrorJson {
     pub error: String,
+    #[serde(default)]
+    pub code: Code,
 }

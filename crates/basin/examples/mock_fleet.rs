@@ -54,6 +54,8 @@ fn station(reach: u16, seat: u16, began_ms: u64) -> StationHealth {
     };
     let vitals = Vitals {
         is_disk_slow: false,
+        link_ages_ms: Vec::new(),
+        silences_ms: Vec::new(),
         version: Text::new(if reach % 16 == 5 { "0.2.1+77c01de" } else { "0.2.0+2a0b0f1" }),
         gauge_fault: (cause == Cause::GaugeFault).then(|| Text::new("Connection refused")),
         disk_free_mb: if (reach % 100, seat) == (18, 2) { 900 } else { 5200 + u32::from(seat) },

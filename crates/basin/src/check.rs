@@ -271,7 +271,8 @@ impl Findings {
                 let rosters = sound.iter().find(|it| it.charter().reach == place.reach);
                 // A relay learns later rosters than these, so only a datum that they have is sure.
                 let roster = rosters.map(Rosters::newest).filter(|it| it.annex.datum.is_some());
-                self.notes.extend(roster.and_then(|it| place.datum_fault(it)));
+                self.notes
+                    .extend(roster.and_then(|it| place.datum_fault(it)).map(|it| it.to_string()));
             }
         }
     }

@@ -22,6 +22,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use basin_reading::warning::Warning;
 use basin_reading::{
     ChallengeAnswer, Epoch, GroupKey, Member, NodeKey, Nonce, Outcome, Roster, Score, SignedPage,
     SignedPresent, SignedReport, SignedVoucher, Signers,
@@ -382,7 +383,7 @@ pub struct Status {
     /// Metrics by name, without labels. Counters end in `_total`.
     pub metrics: BTreeMap<String, u64>,
     /// Conditions that need an operator, in plain words.
-    pub warnings: Vec<String>,
+    pub warnings: Vec<Warning>,
     /// Further facts by name, each a JSON value. `keys` is a [`KeyReport`](crate::report::KeyReport).
     pub documents: BTreeMap<&'static str, String>,
     /// For a witness: the confirmations of each unerased sharing (K5), by its slot. Each value is

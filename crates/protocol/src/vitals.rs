@@ -2,23 +2,18 @@
 
 use std::fmt;
 
+use basin_reading::NodeKey;
+use basin_reading::warning::{Warning, harmless};
 use serde::{Deserialize, Serialize};
 
-/// At most `N` characters of printable ASCII, however it was made or decoded. So it cannot redraw a
-/// terminal, begin a line or turn the direction of writing. It has no double quote, and so cannot
-/// end the quotation in which it is shown.
+/// At most `N` characters, and [`harmless`], however it was made or decoded.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(from = "String")]
 pub struct Text<const N: usize>(String);
 
 impl<const N: usize> Text<N> {
     pub fn new(text: &str) -> Self {
-        let plain = |letter| match letter {
-            '"' => '\'',
-            ' '..='~' => letter,
-            _ => '?',
-        };
-        Self(text.chars().take(N).map(plain).collect())
+        Self(harmless(text, N))
     }
 }
 
@@ -42,7 +37,7 @@ pub struct Vitals {
     /// Why the gauge gives no level.
     pub gauge_fault: Option<Text<120>>,
     /// The first of its other warnings.
-    pub warning: Option<Text<120>>,
+    pub warning: Option<Warning>,
     pub disk_free_mb: u32,
     /// Zero if the disk could not be measured.
     pub disk_mb: u32,
@@ -52,6 +47,12 @@ pub struct Vitals {
     /// For a witness: its votes wait too long for its disk. Others learn of that by its report.
     #[serde(skip)]
     pub is_disk_slow: bool,
+    /// For a witness: how long each link has been up. Links outlive a machine that is built anew.
+    #[serde(skip)]
+    pub link_ages_ms: Vec<(NodeKey, u64)>,
+    /// For a witness: how long ago each peer's newest message arrived.
+    #[serde(skip)]
+    pub silences_ms: Vec<(NodeKey, u64)>,
 }
 
 /// What a station tells the witnesses.

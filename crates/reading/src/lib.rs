@@ -35,6 +35,8 @@ mod schedule;
 mod scorecard;
 #[cfg(feature = "roster")]
 mod voucher;
+#[cfg(feature = "roster")]
+pub mod warning;
 
 #[cfg(feature = "roster")]
 pub use batch::Batch;

@@ -11,6 +11,7 @@ use axum::Router;
 use basin_archive::{Archive, Request, Server};
 use basin_node::config::opener::{LOOK_FOR_REACHES_EVERY, Opener};
 use basin_node::{AddressBook, Upkeep};
+use basin_reading::warning::Warning;
 use basin_residents::{AlertMemory, Residents};
 use futures_util::{Stream, StreamExt, stream};
 use tokio::signal::unix::{SignalKind, signal};
@@ -210,9 +211,7 @@ impl Relay {
             self.stages.choose(self.residents.clone(), &reaches, &config.peers, alerting).unzip();
         let mut places = settings.iter().flat_map(|it| &it.reaches);
         let unwarned = places.find(|it| !it.stages.is_empty() && !wanted.contains_key(&it.reach));
-        let fault = unwarned.map(|it| {
-            format!("{} cannot be opened, and so gets no flood alerts: the log says why", it.reach)
-        });
+        let fault = unwarned.map(|it| Warning::Unwarned(it.reach));
         let fault = fault.or(self.opener.report(&self.archives()));
         reaches.iter().for_each(|it| it.archive.set_process_fault(fault.clone()));
         let mut fallback = None;

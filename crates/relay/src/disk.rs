@@ -5,6 +5,7 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use basin_archive::Archive;
+use basin_reading::warning::Warning;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::{JoinError, spawn_blocking};
 use tokio::time::timeout;
@@ -99,10 +100,8 @@ impl Disk {
     }
 
     /// Has the server step back from the reach while its writes fail. Returns the warning of that.
-    pub fn review(&self, archive: &Archive) -> Option<String> {
-        let fault = self
-            .is_in_doubt()
-            .then(|| format!("it cannot write the files of {}, and keeps trying", archive.reach()));
+    pub fn review(&self, archive: &Archive) -> Option<Warning> {
+        let fault = self.is_in_doubt().then(|| Warning::FilesUnwritten(archive.reach()));
         archive.set_fault("disk", fault.clone());
         fault
     }

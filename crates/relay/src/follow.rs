@@ -9,7 +9,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use basin_archive::Status;
-use basin_archive::wire::{Encoded, EventJson, NO_READING_YET, OutcomeJson, ProofJson, Verdict};
+use basin_archive::wire::{Encoded, EventJson, OutcomeJson, ProofJson, Verdict};
+use basin_reading::warning::{Code, Warning};
 use basin_reading::{ChainPosition, Outcome, Roster};
 use futures_util::future::join;
 use tokio::task::{AbortHandle, JoinSet};
@@ -82,12 +83,10 @@ fn publish_status(reach: &Reach) {
     reach.archive.publish_status(status(reach, &told));
 }
 
-fn key_fault(reach: &Reach, told: &Told) -> Option<String> {
+fn key_fault(reach: &Reach, told: &Told) -> Option<Warning> {
     let one_honest = reach.archive.roster_in_force()?.witness_quorum().one_honest();
-    (reach.archive.keyed().is_none() && told.founded.len() >= one_honest).then(|| {
-        let id = reach.archive.reach();
-        format!("it has not taken its witnesses' key. Check its charter, and {id}.pem in `pin_dir`")
-    })
+    (reach.archive.keyed().is_none() && told.founded.len() >= one_honest)
+        .then(|| Warning::KeyRefused(reach.archive.reach()))
 }
 
 fn status(reach: &Reach, told: &Told) -> Status {
@@ -103,12 +102,12 @@ fn status(reach: &Reach, told: &Told) -> Status {
     let (Some(_), Some(roster)) = (reach.archive.keyed(), &roster) else {
         let awaiting_founders = told.answering.difference(&told.founded).count();
         status.is_cut_off = roster.is_some_and(|it| could_sign_without(&it, awaiting_founders));
-        status.warnings.push("waiting for a witness to prove the reach's key".into());
+        status.warnings.push(Warning::KeyUnproved);
         return status;
     };
     let one_honest = roster.witness_quorum().one_honest();
     if heard < one_honest {
-        status.warnings.push("the relay hears so few witnesses that all of them may lie".into());
+        status.warnings.push(Warning::FewWitnesses);
     }
     status.caught_up = told.greeted.len() >= one_honest || told.is_confirmed;
     status.is_cut_off = could_sign_without(roster, heard);
@@ -267,7 +266,7 @@ async fn take_latest(reach: &Arc<Reach>, source: &str) -> Result<(), Fault> {
             let _turn = reach.turn.lock().await;
             admit_outcome(reach, EventJson { outcome, proof: None, clock_ms: None }).await
         }
-        Err(ClientError::Refused { error, .. }) if error == NO_READING_YET => Ok(()),
+        Err(ClientError::Refused { code: Code::NoReading, .. }) => Ok(()),
         Err(error) => Err(error.into()),
     }
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use basin_archive::wire::{ReportEventJson, ReportJson, ReportsJson};
 use basin_archive::{Archive, StoreError};
 use basin_protocol::roster::KnownRoster;
+use basin_reading::warning::Warning;
 use basin_reading::{Epoch, SignedReport, SignedVoucher};
 use tokio::time::timeout;
 
@@ -140,7 +141,7 @@ pub async fn keep_saving(reach: Arc<Reach>) {
         };
         let archive = reach.archive.clone();
         let Ok(saved) = reach.disk.aside(move || save(&archive)).await else { return };
-        let warning = saved.err().map(|error| format!("reports are not being kept: {error}"));
+        let warning = saved.err().map(|error| Warning::ReportsUnwritten(error.to_string().into()));
         let earlier = std::mem::replace(&mut *lock(&reach.unsaved), warning.clone());
         if let (Some(warning), None) = (warning, earlier) {
             tracing::warn!(reach = %reach.archive.reach(), "{warning}");

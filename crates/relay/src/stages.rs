@@ -16,6 +16,7 @@ use axum::response::Response;
 use axum::routing::get;
 use axum::{Json, Router};
 use basin_archive::{Archive, Cache, Refusal, Segments};
+use basin_reading::warning::Warning;
 use basin_reading::{Datum, Epoch, ReachId};
 use basin_residents::{Config, Place, StagesByDatum};
 use tokio::sync::Notify;
@@ -85,7 +86,7 @@ impl Stages {
         reach: &Reach,
         place: &mut Place,
         stated: &mut StagesByDatum,
-    ) -> (Option<Datum>, Option<String>) {
+    ) -> (Option<Datum>, Option<Warning>) {
         let (rosters, epoch) = (reach.known_rosters(), self.newest_epoch(&reach.archive));
         let (roster, mut warning) = (rosters.at(epoch), None);
         let datum = roster.annex.datum.as_ref();
@@ -101,11 +102,10 @@ impl Stages {
             && stated.on(datum).is_none()
         {
             let advice = last.setting().map(|it| format!(". Check them, and state them: {it}"));
-            warning = Some(format!(
-                "{} has no flood stages for its datum in the settings: the earlier stages stay, and raise its flood alerts{}",
-                place.reach,
-                advice.unwrap_or_default()
-            ));
+            warning = Some(Warning::StagesUnstated {
+                reach: place.reach,
+                advice: advice.unwrap_or_default().into(),
+            });
             stated.datums.push(last);
         }
         let chosen = stated.on(datum).cloned();
@@ -118,7 +118,7 @@ impl Stages {
         (datum.cloned(), fault)
     }
 
-    async fn ring_after(self, archive: Archive, datum: Option<Datum>, fault: Option<String>) {
+    async fn ring_after(self, archive: Archive, datum: Option<Datum>, fault: Option<Warning>) {
         let mut changes = archive.changes();
         while archive
             .roster_at(self.newest_epoch(&archive))

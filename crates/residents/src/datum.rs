@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use basin_archive::Archive;
 use basin_archive::wire::text;
+use basin_reading::warning::Warning;
 use basin_reading::{Datum, Epoch, ReachId, Roster};
 use serde::{Deserialize, Serialize};
 
@@ -117,15 +118,15 @@ impl Place {
     }
 
     /// What to tell the operator, if the stages can warn nobody under this roster.
-    pub fn datum_fault(&self, roster: &Roster) -> Option<String> {
+    pub fn datum_fault(&self, roster: &Roster) -> Option<Warning> {
         let (reach, datum) = (self.reach, roster.annex.datum.as_ref());
-        let lack = datum.map_or_else(
+        let lack: String = datum.map_or_else(
             || "has no datum, but all its flood stages have one".into(),
             |it| {
                 format!("has the datum {it}, but no flood stages for it. State them under `datums`")
             },
         );
         (!self.stages.is_empty() && self.stages_by_datum().on(datum).is_none())
-            .then(|| format!("no flood alert can be raised: {reach} {lack}"))
+            .then(|| Warning::NoStages { reach, lack: lack.into() })
     }
 }

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use basin_protocol::machine::{MAX_MESSAGE_BYTES, Peer};
 use basin_protocol::{Event, Lane};
 use basin_reading::NodeKey;
+use basin_reading::warning::Warning;
 use bytes::Bytes;
 use tracing::{debug, info, warn};
 
@@ -69,15 +70,17 @@ pub struct Link {
     /// The machine has yet to hear that the link is up.
     is_news: bool,
     inboxes: PerLane<Queue>,
+    /// When the newest message arrived. One that waits for its sender's budget is handed over much later.
+    pub last_arrival: Option<Instant>,
     outboxes: PerLane<Queue>,
     period: Duration,
     budgets: PerLane<Budget>,
     packet_budget: Budget,
     blamed_until: Instant,
     due_at: Option<Instant>,
-    warning: Option<String>,
+    warning: Option<Warning>,
     /// The warning that the log last showed, and when the next may follow.
-    logged: Option<String>,
+    logged: Option<Warning>,
     log_at: Instant,
 }
 
@@ -94,6 +97,7 @@ impl Link {
             was_near: None,
             is_news: false,
             inboxes: PerLane::default(),
+            last_arrival: None,
             outboxes: PerLane::default(),
             period,
             budgets: PerLane { urgent: whole, bulk: whole },
@@ -142,8 +146,8 @@ impl Link {
         self.sessions.last().map(Session::round_trip)
     }
 
-    pub fn warning(&self) -> Option<&str> {
-        self.warning.as_deref()
+    pub fn warning(&self) -> Option<&Warning> {
+        self.warning.as_ref()
     }
 
     pub fn due_at(&self) -> Option<Instant> {
@@ -362,6 +366,7 @@ impl Link {
             while !inbox.exceeds(limits.inbox) {
                 match session.read(lane, limits.message_bytes) {
                     Ok(Some(Read::Message { bytes, since })) => {
+                        self.last_arrival = self.last_arrival.max(Some(since));
                         inbox.push(Message { bytes, lane, since })
                     }
                     Ok(Some(Read::Skipped)) => shared.out.counters.refused_messages += 1,
@@ -378,7 +383,8 @@ impl Link {
         let dialler = self.dialler.as_ref().filter(|_| is_missed);
         self.warning = dialler.and_then(|dialler| {
             let (trouble, host) = (dialler.trouble.as_ref()?, &dialler.host);
-            Some(format!("cannot reach {} at {host}: {trouble}", self.name()))
+            let trouble = format!("{host}: {trouble}").into();
+            Some(Warning::Unreachable { name: self.name().into(), trouble })
         });
         let reach = shared.settings.reach;
         if self.warning.is_some() && self.warning != self.logged && self.log_at <= now {

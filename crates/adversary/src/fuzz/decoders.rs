@@ -115,7 +115,7 @@ pub fn json_seeds() -> Vec<Vec<u8>> {
         to_json(&KeyReport::default()),
         br#"{"proof":"AAAA"}"#.into(),
         to_json(&[ReachJson { reach, public_key, period_ms, phase_ms, first_epoch }]),
-        to_json(&ErrorJson { error: "no".into() }),
+        to_json(&ErrorJson { error: "no".into(), code: Default::default() }),
         status.into(),
     ];
     seeds.extend(outcomes.iter().map(to_json));

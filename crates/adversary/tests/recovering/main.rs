@@ -87,7 +87,9 @@ fn o14_the_same_key_signs_again_after_two_witnesses_are_destroyed() {
     world.run_epochs(Page::EPOCHS + 5);
     [a, b].into_iter().for_each(|id| world.switch_off(id));
     let stuck = world.run_epochs(2 * Page::EPOCHS + 5);
-    let warnings = |world: &World| world.node(c).status().unwrap().warnings.concat();
+    let warnings = |world: &World| {
+        String::from_iter(world.node(c).status().unwrap().warnings.iter().map(ToString::to_string))
+    };
     assert!(warnings(&world).contains("`basin recover`"));
 
     world.run_recovery(&[a, b]);

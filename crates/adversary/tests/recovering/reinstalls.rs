@@ -18,7 +18,7 @@ fn o14_two_witnesses_that_were_reinstalled_together_vote_again() {
     let mut world = signing();
     reinstall(&mut world, &WITNESSES[..2]);
     assert_is_stuck(&mut world);
-    assert!(world.node(WITNESSES[0]).status().unwrap().warnings.concat().contains("basin recover"));
+    assert!(world.warns(WITNESSES[0], "basin recover"));
     world.run_recovery(&[]);
     WITNESSES.into_iter().for_each(|id| world.restart(id));
     assert_history_is_whole(&mut world);

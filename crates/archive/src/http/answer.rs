@@ -9,6 +9,7 @@ use axum::http::header::CACHE_CONTROL;
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
+use basin_reading::warning::Code;
 use basin_reading::{Epoch, ReachId};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -83,11 +84,11 @@ fn header(text: String) -> HeaderValue {
     text.try_into().expect("words and numbers are a valid header")
 }
 
-pub struct Refusal(StatusCode, String);
+pub struct Refusal(StatusCode, ErrorJson);
 
 impl Refusal {
     pub fn new(status: StatusCode, error: impl Into<String>) -> Self {
-        Self(status, error.into())
+        Self(status, ErrorJson { error: error.into(), code: Code::Other })
     }
 
     pub fn bad_request(error: impl Into<String>) -> Self {
@@ -102,8 +103,15 @@ impl Refusal {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, error)
     }
 
+    /// For a refusal that a program must tell from others of its status.
+    #[must_use]
+    pub fn coded(mut self, code: Code) -> Self {
+        self.1.code = code;
+        self
+    }
+
     pub(crate) fn body(self) -> serde_json::Value {
-        serde_json::json!(ErrorJson { error: self.1 })
+        serde_json::json!(self.1)
     }
 }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, State};
 use basin_reading::Page;
+use basin_reading::warning::Code;
 use serde::Deserialize;
 
 use super::Api;
@@ -106,7 +107,8 @@ pub async fn pages(Reach(archive): Reach, Params(span): Params<Span>) -> Answer 
 }
 
 pub async fn latest_page(Reach(archive): Reach) -> Answer {
-    let newest =
-        archive.newest_page().ok_or_else(|| Refusal::unavailable("no page is known yet"))?;
+    let newest = archive
+        .newest_page()
+        .ok_or_else(|| Refusal::unavailable("no page is known yet").coded(Code::NoPage))?;
     Ok(Cache::Seconds(1).on(Json(PageJson::from((*newest).clone()))))
 }

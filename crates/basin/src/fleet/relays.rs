@@ -11,6 +11,7 @@ use anyhow::Result;
 use basin_cluster::{Layout, Plan, Role};
 use basin_node::config::read_toml;
 use basin_reading::ReachId;
+use basin_reading::warning::Code;
 use basin_relay::client::Client;
 use futures_util::future::join_all;
 use serde::Deserialize;
@@ -64,7 +65,9 @@ impl Relay {
 #[serde(default)]
 struct Health {
     error: Option<String>,
+    code: Code,
     warnings: Vec<String>,
+    warning_codes: Vec<Code>,
     failing: Option<BTreeSet<String>>,
 }
 
@@ -139,7 +142,10 @@ impl Relays {
                     "the relay at {address} does not answer, and so may give no alerts"
                 )];
             };
-            let said = health.warnings.iter().filter(|it| is_of_alerts(it)).chain(&health.error);
+            let warnings = health.warnings.iter().zip(&health.warning_codes);
+            let of_alerts =
+                warnings.filter(|(_, it)| matches!(it, Code::CannotWarn | Code::AlertsAtRisk));
+            let said = of_alerts.map(|(words, _)| words).chain(&health.error);
             said.map(|it| format!("the relay at {address} says \"{}\"", show::hearsay(it)))
                 .collect()
         };
@@ -148,12 +154,8 @@ impl Relays {
 
     /// Those that are unhealthy for want of flood alerts. A cache may still send residents to them.
     pub fn unable_to_warn(&self) -> impl Iterator<Item = String> {
-        let cannot_warn = |it: &Answer| it.health.error.as_deref().is_some_and(is_of_alerts);
+        let cannot_warn = |it: &Answer| it.health.code == Code::CannotWarn;
         let unable = self.0.iter().filter(move |(_, it)| it.as_ref().is_some_and(cannot_warn));
         unable.map(|(it, _)| format!("the relay at {}", it.address))
     }
-}
-
-fn is_of_alerts(words: &str) -> bool {
-    words.contains("flood alert")
 }

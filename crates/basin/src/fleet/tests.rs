@@ -5,6 +5,7 @@ use basin_protocol::health::{Cause, HealthReport, Spread, StationHealth, Text, V
 use basin_protocol::report::{KeyReport, SharingReport};
 use basin_protocol::seats::Seats;
 use basin_protocol::statement::{Signed, encode};
+use basin_reading::warning::Warning;
 use basin_relay::wire::{Encoded, HealthJson};
 use serde_json::json;
 
@@ -66,20 +67,30 @@ fn the_warnings_of_nodes_that_work_are_quoted_once_each() {
     let mut report = report(0);
     assert_eq!(agreed(report.clone()).condition(), "good");
     for station in &mut report.stations[..2] {
-        station.word.as_mut().unwrap().vitals.warning = Some(Text::new("its clock is off"));
+        station.word.as_mut().unwrap().vitals.warning = Some(Warning::NoShare);
     }
     let view = agreed(report.clone());
-    report.vitals.warning = Some(Text::new("cannot reach s11 at its address"));
+    report.vitals.warning =
+        Some(Warning::Unreachable { name: "s11".into(), trouble: "its address".into() });
     assert_eq!(beside(Err(Absence::Starting), 0, report).notes, view.notes);
-    assert_eq!(view.notes, ["a warning from s21, s22: \"its clock is off\""]);
+    assert_eq!(
+        view.notes,
+        ["a warning from s21, s22: \"this station holds no share of the newest sharing\""]
+    );
     assert_eq!((view.condition(), view.margin), ("needs work", 14));
+    let says = &json!(view)["stations"][0]["says"];
+    assert_eq!(says["warning"], "this station holds no share of the newest sharing");
+    assert_eq!(says["warning_code"], "shares");
 }
 
 #[test]
 fn a_warning_that_names_a_dead_witness_is_shown_if_it_says_more_than_that() {
     let mut report = report(0);
-    report.vitals.warning =
-        Some(Text::new("it may need `basin vouch`, and waits until s11 answers"));
+    report.vitals.warning = Some(Warning::Unsure {
+        reach: rosters().charter().reach,
+        generation: 0,
+        why: ", and waits until s11 answers".into(),
+    });
     let notes = beside(Err(Absence::Starting), 0, report).notes;
     assert!(notes.iter().any(|it| it.contains("`basin vouch`")), "{notes:?}");
 }

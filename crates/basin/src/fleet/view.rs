@@ -11,9 +11,11 @@ use basin_protocol::health::{
 };
 use basin_protocol::report::Attested;
 use basin_protocol::roster::{KnownRoster, Rosters};
+use basin_reading::warning::Warning;
 use basin_reading::{Epoch, Member, NodeKey};
 use basin_relay::wire::ReportedJson;
 use serde::{Serialize, Serializer};
+use serde_json::json;
 
 use super::ask::{Absence, Answer};
 use super::{quorum, words};
@@ -57,12 +59,23 @@ pub struct StationView {
     pub since_ms: u64,
     /// This and `says` are the station's own word.
     pub version: Option<String>,
+    #[serde(serialize_with = "worded")]
     pub says: Option<Vitals>,
     /// Whether it has reported in the very epoch that the view is of.
     #[serde(skip)]
     pub is_current: bool,
     #[serde(skip)]
     pub is_vacant: bool,
+}
+
+/// A warning is shown as its sentence, beside its code.
+fn worded<S: Serializer>(says: &Option<Vitals>, serializer: S) -> Result<S::Ok, S::Error> {
+    let mut json = json!(says);
+    if let Some(vitals) = says {
+        json["warning"] = json!(vitals.warning.as_ref().map(ToString::to_string));
+        json["warning_code"] = json!(vitals.warning.as_ref().map(Warning::code));
+    }
+    json.serialize(serializer)
 }
 
 fn state_name<S: Serializer>(state: &State, serializer: S) -> Result<S::Ok, S::Error> {
@@ -74,9 +87,13 @@ pub struct WitnessView {
     pub name: String,
     pub up: bool,
     pub why: String,
+    #[serde(serialize_with = "worded")]
     pub says: Option<Vitals>,
     #[serde(skip)]
     pub answers: bool,
+    /// Whether its report is dated too far from this machine's time.
+    #[serde(skip)]
+    pub is_stale: bool,
     /// Whether the other witnesses have lost it.
     #[serde(skip)]
     pub is_unheard: bool,
@@ -232,6 +249,7 @@ impl<'a> Jury<'a> {
             why: fault.unwrap_or_else(|| "votes".into()),
             says: answer.ok().map(|report| report.vitals.clone()),
             answers: !matches!(answer, Err(Absence::Silent(_))),
+            is_stale: matches!(answer, Err(Absence::Stale { .. })),
             is_unheard,
         }
     }

@@ -6,6 +6,7 @@ use std::fmt::Display;
 use basin_archive::DiskSpace;
 use basin_protocol::health::{Cause, State, Text, Vitals};
 use basin_protocol::report::NEWEST_REPORTED;
+use basin_reading::warning::{Warning, harmless};
 
 use super::ask::Absence;
 use super::view::{ReachView, SpreadView, StationView};
@@ -16,11 +17,12 @@ pub const BLANK: &str = "-";
 /// A station's own words are always quoted, after "it says".
 pub fn why(cause: Option<Cause>, says: Option<&Vitals>) -> String {
     let Some(cause) = cause else { return "no witness has told of it yet".into() };
-    let quoting = |finding: &str, words: Option<&Text<120>>| match words {
+    let quoting = |finding: &str, words: Option<String>| match words {
         Some(words) => format!("{finding}; it says \"{words}\""),
         None => finding.to_owned(),
     };
-    let warning = says.and_then(|it| it.warning.as_ref());
+    let warning = says.and_then(|it| Some(it.warning.as_ref()?.to_string()));
+    let gauge_fault = says.and_then(|it| Some(it.gauge_fault.as_ref()?.to_string()));
     match cause {
         Cause::Reporting => "reports on time".into(),
         Cause::Flagged(score) => {
@@ -31,18 +33,13 @@ pub fn why(cause: Option<Cause>, says: Option<&Vitals>) -> String {
         Cause::Unconfirmed => "has not confirmed a share of the newest sharing".into(),
         Cause::LostShare => "it says that it holds no share of the key".into(),
         Cause::Slow { delay_ms } => format!("its reports come about {delay_ms} ms after the tick"),
-        Cause::Unsteady => quoting(
-            "its reports keep stopping and starting",
-            says.and_then(|it| it.gauge_fault.as_ref()),
-        ),
+        Cause::Unsteady => quoting("its reports keep stopping and starting", gauge_fault),
         Cause::Unusable => quoting("its reports miss their epochs, or are badly signed", warning),
         Cause::Unreported => quoting(
             "is connected but not reporting: it has just started, or check its clock",
             warning,
         ),
-        Cause::GaugeFault => {
-            quoting("is connected but has no level", says.and_then(|it| it.gauge_fault.as_ref()))
-        }
+        Cause::GaugeFault => quoting("is connected but has no level", gauge_fault),
         Cause::Uncalibrated => "it has no calibration table".into(),
         Cause::Unheard => "the witnesses do not hear it: check its power and its link".into(),
         Cause::Vacant => "the seat is vacant, until a swap fills it".into(),
@@ -92,8 +89,8 @@ pub fn notes(view: &ReachView, has_key: bool, is_confirmed: bool) -> Vec<String>
     }
     // Every node warns of a witness that is down, which has a line of its own.
     for witness in view.witnesses.iter().filter(|it| !it.up) {
-        let unreachable = format!("cannot reach {} at ", witness.name);
-        warnings.retain(|text, _| !text.to_string().starts_with(&unreachable));
+        let lost = harmless(&witness.name, 64).into();
+        warnings.retain(|it, _| !matches!(it, Warning::Unreachable { name, .. } if *name == lost));
     }
     let warning =
         |(text, names): (_, Vec<_>)| format!("a warning from {}: \"{text}\"", list(&names));
@@ -167,8 +164,8 @@ pub fn witness_faults(views: &[ReachView]) -> Vec<String> {
     let mut faults: BTreeMap<_, (&str, Vec<_>)> = BTreeMap::new();
     for view in views {
         for witness in view.witnesses.iter().filter(|it| !it.up) {
-            // The figures in one fault may differ from reach to reach.
-            let kind = witness.why.split(|it: char| it.is_ascii_digit()).next();
+            // How stale a report is differs from reach to reach.
+            let kind = (!witness.is_stale).then_some(&witness.why);
             let fault = faults.entry((&witness.name, kind)).or_insert((&witness.why, Vec::new()));
             fault.1.push(&view.reach);
         }

@@ -13,6 +13,7 @@ use basin_archive::Archive;
 use basin_cluster::Role;
 use basin_node::{OpenReach, Upkeep};
 use basin_reading::Roster;
+use basin_reading::warning::Warning;
 use basin_relay::client::Client;
 use tokio::time::sleep;
 
@@ -54,7 +55,7 @@ async fn last_date(upkeep: &Upkeep) {
             (None, _) => {}
             (Some(_), None) => return,
             (Some(archive), Some(reach)) => {
-                let warning = format!("wire format {NEXT} waits for the order in {reach}");
+                let warning = Warning::VersionAwaitsOrder { version: NEXT, reach };
                 archive.set_process_warnings("awaited reach", vec![warning]);
             }
         }

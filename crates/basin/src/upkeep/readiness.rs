@@ -7,6 +7,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use basin_node::Upkeep;
+use basin_reading::warning::Warning;
 use tracing::{info, warn};
 
 use super::programs::{NEXT, Programs};
@@ -25,7 +26,10 @@ pub async fn watch(programs: &Programs, upkeep: &Upkeep) -> Infallible {
             (tried, tried_at) = (files, Instant::now());
             let before = verdict.take();
             if files.is_some() {
-                let warning = |why| format!("not ready for wire format {NEXT}: {why:#}");
+                let warning = |why| Warning::NotReadyForVersion {
+                    version: NEXT,
+                    why: format!("{why:#}").into(),
+                };
                 verdict = Some(programs.check_next().await.map_err(warning));
             }
             match verdict.as_ref().filter(|_| verdict != before) {

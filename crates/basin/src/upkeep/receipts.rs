@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use basin_node::config::{WitnessConfig, read_toml, write_toml};
 use basin_node::{OpenReach, Upkeep};
 use basin_reading::Nonce;
+use basin_reading::warning::Warning;
 use basin_relay::client::Client;
 use basin_relay::receipts::Question;
 use basin_relay::wire::text::Text;
@@ -41,9 +42,7 @@ pub async fn run(client: &Client, upkeep: &Upkeep, config_path: &Path) -> Infall
                     failure.map_or("a relay has yet to copy them".into(), |it| format!("{it:#}"));
                 warn!(reach = %reach.archive.reach(), "old reports are kept for now: {why}");
             }
-            let warning =
-                "old reports pile up here, for want of every relay's receipt: the log says why";
-            let warnings = Vec::from_iter(is_piling_up.then(|| warning.into()));
+            let warnings = Vec::from_iter(is_piling_up.then_some(Warning::NoReceipts));
             reach.archive.set_process_warnings("receipts", warnings);
         }
     }

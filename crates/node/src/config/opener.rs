@@ -13,6 +13,7 @@ use anyhow::{Result, ensure};
 use basin_archive::Archive;
 use basin_archive::wire::ReachJson;
 use basin_protocol::roster::Rosters;
+use basin_reading::warning::Warning;
 use basin_reading::{Epoch, GroupKey, ReachId, Schedule};
 use tracing::error;
 
@@ -184,7 +185,7 @@ impl<T: Send + 'static> Opener<T> {
 
     /// Tells the archives of all open reaches what the server lacks. Returns why that makes it unhealthy,
     /// which a bad charter does only if its reach has been served here.
-    pub fn report(&self, archives: &[Archive]) -> Option<String> {
+    pub fn report(&self, archives: &[Archive]) -> Option<Warning> {
         let is_lacking = |reach: &ReachId| archives.iter().all(|it| it.reach() != *reach);
         let named = self.charters.faults.iter().map(|(file, _)| CharterFile::named_for(file));
         let named = named.filter(|it| it.as_ref().is_none_or(is_lacking));
@@ -200,19 +201,15 @@ impl<T: Send + 'static> Opener<T> {
         let is_owed = |it: &ReachId| {
             self.unopened.contains_key(it) || self.data_dir.join(it.to_string()).exists()
         };
-        lacking.into_iter().flatten().find(is_owed).map(cannot_open)
+        lacking.into_iter().flatten().find(is_owed).map(Warning::Unopened)
     }
 
     /// A status is public, so these quote neither a path nor a file's contents.
-    fn warnings(&self) -> Vec<String> {
+    fn warnings(&self) -> Vec<Warning> {
         let bad = self.charters.faults.iter().map(|(file, _)| {
             let name = file.file_name().unwrap_or_default().display();
-            format!("this server cannot use the charter {name}: its log says why")
+            Warning::BadCharter(name.to_string().into())
         });
-        bad.chain(self.unopened.keys().copied().map(cannot_open)).collect()
+        bad.chain(self.unopened.keys().copied().map(Warning::Unopened)).collect()
     }
-}
-
-fn cannot_open(reach: ReachId) -> String {
-    format!("this server cannot open {reach} yet, and keeps trying: see its log and its disk")
 }

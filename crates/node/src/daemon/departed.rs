@@ -9,6 +9,7 @@ use anyhow::Result;
 use basin_archive::Status;
 use basin_protocol::roster::Rosters;
 use basin_protocol::{Identity, Role};
+use basin_reading::warning::Warning;
 use tracing::info;
 
 use super::reaches::{Reaches, Serve};
@@ -18,8 +19,6 @@ use crate::mail::Bell;
 use crate::process::Signals;
 use crate::store::Store;
 use crate::{driver, keys};
-
-const DEPARTED: &str = "this node has left and destroyed its identity: it only serves its archive";
 
 pub struct Departed<'a> {
     pub plan: &'a Plan,
@@ -32,7 +31,7 @@ pub struct Departed<'a> {
 impl Departed<'_> {
     /// Until it is told to stop. A witness gives each reach a thread, so that none waits for another's disk.
     pub fn run(&self, reaches: &mut Reaches, serve: Serve, bell: &Bell) -> Result<()> {
-        info!("{DEPARTED}");
+        info!("{}", Warning::Departed);
         thread::scope(|scope| {
             let mut threads = Vec::new();
             loop {
@@ -70,7 +69,7 @@ impl Departed<'_> {
         }
         self.erase_secrets(&served.rosters)?;
         self.follow_from_outside(served)?;
-        served.archive.publish_status(Status { warnings: vec![DEPARTED.into()], ..outside() });
+        served.archive.publish_status(Status { warnings: vec![Warning::Departed], ..outside() });
         Ok(())
     }
 

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use basin_archive::Status;
 use basin_protocol::{Role, Setup};
+use basin_reading::warning::Warning;
 use basin_transport::Transport;
 use tracing::{error, warn};
 
@@ -193,7 +194,7 @@ impl Served {
     /// Publishes this status, with the warning that the reach has stopped. Only news goes into the log.
     pub(super) fn tell_of_a_stop(&self, why: &anyhow::Error, is_news: bool, status: Status) {
         let reach = self.archive.reach();
-        let warning = format!("{reach} has stopped here, and keeps trying to start: {why:#}");
+        let warning = Warning::Stopped { reach, why: format!("{why:#}").into() };
         if is_news {
             error!("{warning}");
         }

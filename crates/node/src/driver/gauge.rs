@@ -3,9 +3,6 @@
 use crate::mail::Post;
 use crate::sensor::{Sample, Sensor};
 
-/// How a station's warning about its gauge begins.
-pub const WARNING: &str = "the gauge gives no level";
-
 pub struct Gauge {
     pub sensor: Box<dyn Sensor>,
     pub samples: Post<Sample>,

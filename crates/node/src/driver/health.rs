@@ -7,6 +7,7 @@ use basin_archive::metrics::{self, Sample};
 use basin_archive::{Archive, DiskSpace};
 use basin_protocol::health::{HealthReport, State, Text, Vitals, safe_margin};
 use basin_protocol::statement::{Signed, decode};
+use basin_reading::warning::Warning;
 use basin_reading::{Roster, Schedule};
 use basin_transport::Counters;
 
@@ -30,11 +31,11 @@ pub fn vitals(
     let [disk_free_mb, disk_mb] = [disk.free_bytes, disk.size_bytes]
         .map(|bytes| (bytes / u64::from(MB)).try_into().unwrap_or(u32::MAX));
     let status = archive.status();
-    let warning = status.warnings.iter().find(|it| !it.starts_with(super::gauge::WARNING));
+    let warning = status.warnings.iter().find(|it| !matches!(it, Warning::NoLevel(_)));
     Vitals {
         version: Text::new(metrics::build()),
         gauge_fault: gauge_fault.map(Text::from),
-        warning: warning.map(|it| Text::new(it)),
+        warning: warning.cloned(),
         disk_free_mb,
         disk_mb,
         data_kb: (counters.sent_bytes + counters.received_bytes) / 1000,

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use basin_protocol::Event;
+use basin_reading::warning::Warning;
 use basin_reading::{Epoch, ReachId, Schedule};
 
 use crate::clock;
@@ -61,10 +62,8 @@ impl Postponing {
         ]
     }
 
-    pub fn warning(&self) -> Option<String> {
-        (self.epoch <= self.last_shed? + WARNING_EPOCHS).then(|| {
-            "this witness is overloaded, and sheds epochs: see docs/runbooks/overload.md".into()
-        })
+    pub fn warning(&self) -> Option<Warning> {
+        (self.epoch <= self.last_shed? + WARNING_EPOCHS).then_some(Warning::Overloaded)
     }
 }
 

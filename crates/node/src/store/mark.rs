@@ -14,6 +14,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use basin_archive::blocks::write_at;
+use basin_reading::warning::Warning;
 use tracing::warn;
 
 use crate::files::{self, PUBLIC_MODE};
@@ -29,7 +30,7 @@ pub struct MarkFile {
     pub unwritten: Option<Vec<u8>>,
     is_synced: bool,
     /// Why the copy is not being kept.
-    pub warning: Option<String>,
+    pub warning: Option<Warning>,
 }
 
 impl MarkFile {
@@ -89,11 +90,7 @@ impl MarkFile {
     }
 
     fn fail(&mut self, error: &io::Error) {
-        let warning = format!(
-            "cannot write {}: {error}. Until it can, this node may not know what it has lost \
-             if its data directory is emptied or put back",
-            self.path.display()
-        );
+        let warning = Warning::MarkUnwritten(format!("{}: {error}", self.path.display()).into());
         if self.warning.is_none() {
             warn!("{warning}");
         }

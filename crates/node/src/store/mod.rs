@@ -23,6 +23,7 @@ use anyhow::{Context, Result, bail, ensure};
 use basin_protocol::log::PART_PREFIX;
 use basin_protocol::machine::Label;
 use basin_protocol::recovery::mark::blank;
+use basin_reading::warning::Warning;
 use zeroize::Zeroizing;
 
 use crate::files;
@@ -130,7 +131,7 @@ impl Store {
     }
 
     /// For the operator, while a copy that the node can do without cannot be written.
-    pub fn warning(&self) -> Option<String> {
+    pub fn warning(&self) -> Option<Warning> {
         let of_locks = || self.spares.as_ref()?.locks.warning.clone();
         self.mark.as_ref().and_then(|it| it.warning.clone()).or_else(of_locks)
     }

@@ -20,6 +20,7 @@ use basin_archive::blocks::write_at;
 use basin_protocol::consensus::LOCK_PREFIX;
 use basin_protocol::machine::Label;
 use basin_protocol::statement::{decode, encode};
+use basin_reading::warning::Warning;
 
 use crate::files::{self, PUBLIC_MODE};
 
@@ -32,7 +33,7 @@ pub struct SpareLocks {
     erased: BTreeSet<String>,
     is_written: bool,
     /// Why the copy is not being kept.
-    pub warning: Option<String>,
+    pub warning: Option<Warning>,
 }
 
 impl SpareLocks {
@@ -80,10 +81,7 @@ impl SpareLocks {
     }
 
     fn fail(&mut self, error: &io::Error) {
-        let warning = format!(
-            "cannot write {}: {error}. Until it can, this witness loses its newest votes with its data directory",
-            self.path.display()
-        );
+        let warning = Warning::LocksUnwritten(format!("{}: {error}", self.path.display()).into());
         if self.warning.replace(warning.clone()).is_none() {
             tracing::warn!("{warning}");
         }

@@ -154,7 +154,7 @@ fn c5_a_mark_that_cannot_be_copied_stops_only_a_vote_and_is_copied_once_it_can_b
     store.put(&label("secret-share"), b"share").unwrap();
     store.put(&label(Label::MARK), b"second").unwrap();
     store.sync().unwrap();
-    assert!(store.warning().unwrap().contains("identity.r01.mark"));
+    assert!(store.warning().unwrap().to_string().contains("identity.r01.mark"));
     store.put(&label(Label::MARK), b"with a lock").unwrap();
     store.sync_mark_next();
     assert!(store.sync().unwrap_err().to_string().contains("identity.r01.mark"));
@@ -238,7 +238,7 @@ fn c5_spare_locks_are_synced_and_a_failure_is_told() {
             store.put(&label(name), b"lock").unwrap();
             store.sync().unwrap();
             fs::remove_file(&path).unwrap();
-            store.warning().map(|it| it.contains("identity.r01.locks"))
+            store.warning().map(|it| it.to_string().contains("identity.r01.locks"))
         });
         assert_eq!(warnings, [Some(true), None]);
     }

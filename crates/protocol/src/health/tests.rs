@@ -1,5 +1,6 @@
 use std::sync::Arc;
 
+use basin_reading::warning::Warning;
 use basin_reading::{Epoch, NodeKey};
 
 use super::teller::PACKETS_BYTES;
@@ -211,7 +212,10 @@ fn a_fault_is_told_at_once_and_a_flapping_one_only_once() {
 
 #[test]
 fn a_warning_that_was_told_is_withdrawn_as_soon_as_it_ends() {
-    let warning = Text::new("cannot reach w1 at dam1.example.org:7000: it does not answer");
+    let warning = Warning::Unreachable {
+        name: "w1".into(),
+        trouble: "dam1.example.org:7000: it does not answer".into(),
+    };
     let vitals = |epoch: Epoch| Vitals {
         warning: epoch.is_multiple_of(2).then(|| warning.clone()),
         ..sound()
@@ -255,4 +259,13 @@ fn a_station_that_has_restarted_is_not_ok_until_it_has_told_of_its_share() {
     assert_eq!(scene.after(&[REPORTS]).state(), State::Late);
     scene.says(word);
     assert_eq!(scene.after(&[REPORTS]), Cause::Reporting);
+}
+
+#[test]
+fn a_warning_is_whole_where_it_is_made_and_short_and_harmless_wherever_it_arrives() {
+    let hostile = format!("\x1b\"{}", "x".repeat(5000));
+    let warning = Warning::NoLevel(hostile.as_str().into());
+    assert!(warning.to_string().ends_with(&hostile) && encode(&warning).len() < 125);
+    let arrived: Warning = decode(&encode(&(0_u8, &hostile))).unwrap();
+    assert_eq!(arrived.to_string(), format!("the gauge gives no level: ?'{}", "x".repeat(118)));
 }

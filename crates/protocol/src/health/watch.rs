@@ -55,6 +55,15 @@ impl Watch {
         }
     }
 
+    /// A flooder's backlog is handed over for many epochs after it has died, so a message shows only
+    /// that the link worked when it arrived.
+    pub fn on_silences(&mut self, view: View, silences_ms: Vec<(NodeKey, u64)>) {
+        for (peer, silence_ms) in silences_ms {
+            let arrived_ms = Some(view.now.unix_ms.saturating_sub(silence_ms));
+            self.0.entry(peer).and_modify(|seen| seen.heard_ms = seen.heard_ms.min(arrived_ms));
+        }
+    }
+
     pub fn on_word(&mut self, from: NodeKey, word: Word) {
         self.0.entry(from).and_modify(|seen| (seen.word, seen.restarted_ms) = (Some(word), None));
     }

@@ -4,8 +4,8 @@
 //! `basin may-restart` all go by this.
 
 use std::collections::BTreeMap;
-use std::fmt;
 
+use basin_reading::warning::Warning;
 use basin_reading::{NodeKey, Roster, WitnessQuorum};
 
 use crate::roster::Change;
@@ -13,26 +13,6 @@ use crate::view::View;
 
 /// Claims of the time can wait so long on a busy machine, however small Δ is.
 const QUEUEING_MS: u64 = 250;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Unfit {
-    ClockBehind,
-    ClockAhead,
-    /// A roster has moved it, and it still lives on links to its old address.
-    NotMoved,
-    SlowDisk,
-}
-
-impl fmt::Display for Unfit {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::ClockBehind => "this witness's clock is too far behind the others': set it",
-            Self::ClockAhead => "this witness's clock is too far ahead of the others': set it",
-            Self::NotMoved => "the roster has moved this witness: restart it at its new address",
-            Self::SlowDisk => "this witness's disk syncs too slowly for its votes to come in time",
-        })
-    }
-}
 
 #[derive(Default)]
 pub(super) struct Fitness {
@@ -47,11 +27,19 @@ impl Fitness {
         self.connected_ms.retain(|key, _| view.known.peers.contains_key(key));
     }
 
+    /// After a failed write or a step back of the clock, the machine is built anew over links that are
+    /// up already. It never hears them come up, so the driver tells their ages.
+    pub fn on_link_ages(&mut self, view: View, ages_ms: Vec<(NodeKey, u64)>) {
+        for (peer, age_ms) in ages_ms {
+            self.connected_ms.entry(peer).or_insert(view.now.monotonic_ms.saturating_sub(age_ms));
+        }
+    }
+
     /// Why a quorum of this roster must not count on the witness.
-    pub fn fault(&self, view: View, roster: &Roster) -> Option<Unfit> {
+    pub fn fault(&self, view: View, roster: &Roster) -> Option<Warning> {
         clock_fault(view, roster)
-            .or(self.is_at_an_old_address(view, roster).then_some(Unfit::NotMoved))
-            .or(self.is_disk_slow.then_some(Unfit::SlowDisk))
+            .or(self.is_at_an_old_address(view, roster).then_some(Warning::NotMoved))
+            .or(self.is_disk_slow.then_some(Warning::DiskSlow))
     }
 
     /// A living witness may move or leave only if this one and the others that it hears are a working
@@ -100,13 +88,13 @@ impl Fitness {
 
 /// The log's rounds go by the clock, and last 8Δ (C3). So a witness that is a few Δ from the others
 /// is never in their round for long enough. It takes an honest witness's clock to show that.
-pub(super) fn clock_fault(View { now, known, .. }: View, roster: &Roster) -> Option<Unfit> {
+pub(super) fn clock_fault(View { now, known, .. }: View, roster: &Roster) -> Option<Warning> {
     let others = roster.witnesses.iter().filter(|it| known.clocks.hears(now, &it.key));
     let clocks_ms = others.filter_map(|it| known.clocks.shown_ms(now, &it.key));
     let allowed_ms = QUEUEING_MS.max(2 * roster.settings.delta_ms);
     let far_ms = clocks_ms.filter(|it| it.abs_diff(now.unix_ms) > allowed_ms);
     let (later, earlier): (Vec<_>, Vec<_>) = far_ms.partition(|it| *it > now.unix_ms);
-    let findings = [(later, Unfit::ClockBehind), (earlier, Unfit::ClockAhead)];
+    let findings = [(later, Warning::ClockBehind), (earlier, Warning::ClockAhead)];
     let needed = roster.witness_quorum().one_honest();
     findings.into_iter().find(|(clocks, _)| clocks.len() >= needed).map(|(_, fault)| fault)
 }

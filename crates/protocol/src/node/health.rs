@@ -1,8 +1,9 @@
 //! Joins [`health`](crate::health) to a node.
 
+use basin_reading::warning::Warning;
 use basin_reading::{Epoch, Page};
 
-use super::fitness::{Fitness, Unfit};
+use super::fitness::Fitness;
 use super::{Node, Turn, status};
 use crate::consensus::Span;
 use crate::health::{HealthReport, Teller, Vitals, Watch};
@@ -17,7 +18,7 @@ pub(super) struct Health {
     pub watch: Watch,
     pub fitness: Fitness,
     /// As of the newest report.
-    pub unfit: Option<Unfit>,
+    pub unfit: Option<Warning>,
     last_reading: Option<Epoch>,
     /// A witness's newest signed report.
     pub signed: Option<bytes::Bytes>,
@@ -30,11 +31,13 @@ impl Node {
         if in_the_last_epoch > 0 { in_the_last_epoch } else { self.health.watch.reports_for(open) }
     }
 
-    pub(super) fn on_vitals(&mut self, turn: &mut Turn, vitals: Vitals) {
+    pub(super) fn on_vitals(&mut self, turn: &mut Turn, mut vitals: Vitals) {
         let (view, keys) = (turn.view(&self.known), status::key_report(self));
         let (epoch, log) = (view.epoch(), &self.known.log);
         let roster = self.known.rosters.in_force(self.now_ms);
         (self.health.signed, self.health.unfit) = (None, None);
+        self.health.fitness.on_link_ages(view, std::mem::take(&mut vitals.link_ages_ms));
+        self.health.watch.on_silences(view, std::mem::take(&mut vitals.silences_ms));
         if let (Some(witness), Some(_)) = (&self.witness, roster.witness_seat(&self.known.me)) {
             let list =
                 log.list().filter(|_| keys.orders.steps.iter().any(StepState::is_pending)).cloned();

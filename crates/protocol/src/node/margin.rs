@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use basin_reading::warning::Warning;
 use basin_reading::{Epoch, NodeKey, Roster};
 
 use crate::view::View;
@@ -35,7 +36,7 @@ impl Margins {
         });
     }
 
-    pub fn warning(&self, roster: &Roster) -> Option<String> {
+    pub fn warning(&self, roster: &Roster) -> Option<Warning> {
         // Δ is two hops.
         let allowed_ms = roster.settings.delta_ms / 2;
         let close_ms = allowed_ms * 4 / 5;
@@ -45,11 +46,10 @@ impl Margins {
         };
         let slow = roster.stations.iter().filter(|it| is_slow(&it.key));
         let names = Vec::from_iter(slow.map(|it| it.name.as_str())).join(", ");
-        (!names.is_empty()).then(|| {
-            format!(
-                "reports often take over {close_ms} of the {allowed_ms} ms allowed: raise delta_ms, or \
-                 check the link, gauge and clock of {names}"
-            )
+        (!names.is_empty()).then(|| Warning::SlowReports {
+            close_ms,
+            allowed_ms,
+            stations: names.into(),
         })
     }
 }

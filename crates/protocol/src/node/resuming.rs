@@ -1,5 +1,6 @@
 //! A node's part in `basin recover`: the survey, the countersignature, and taking hold (O12-O14).
 
+use basin_reading::warning::Warning;
 use basin_reading::{NodeKey, Page};
 
 use super::{Node, Turn, of_log};
@@ -126,22 +127,14 @@ impl Node {
         Some(("countersignature", serde_json::to_string(&signed).ok()?))
     }
 
-    pub(super) fn warning_of_a_stuck_log(&self) -> Option<String> {
+    pub(super) fn warning_of_a_stuck_log(&self) -> Option<Warning> {
         let Knowledge { me, rosters, log, .. } = &self.known;
         if let Some(awaited) = log.awaited_recovery(rosters) {
-            return Some(format!(
-                "this witness has countersigned recovery {}, and takes no part in the log until \
-                 `basin recover` is finished",
-                awaited.number
-            ));
+            return Some(Warning::Countersigned(awaited.number));
         }
         rosters.newest().witness_seat(me)?;
         let idle_ms = self.now_ms.abs_diff(log.head()?.value.entry.time_ms);
         let is_stuck = log.key().is_some() && idle_ms > STUCK_EPOCHS * rosters.schedule().period_ms;
-        is_stuck.then(|| {
-            "the log has settled nothing for two pages. If witnesses are lost for good, or all are \
-             up and this lasts, run `basin recover`"
-                .into()
-        })
+        is_stuck.then_some(Warning::LogStuck)
     }
 }

@@ -113,7 +113,8 @@ fn b1_a_witness_that_moves_is_dialled_where_the_roster_in_force_says() {
 fn k4_a_node_with_a_pinned_key_and_no_word_of_its_founding_says_so() {
     let reach = Reach::founded(4);
     let mut node = start(&reach);
-    let warns = |node: &Node| node.status().warnings.iter().any(|it| it.contains("is pinned"));
+    let warns =
+        |node: &Node| node.status().warnings.iter().any(|it| it.to_string().contains("is pinned"));
     assert!(!warns(&node));
     node.now_ms += 60_000;
     assert!(warns(&node));

@@ -1,17 +1,14 @@
 //! What a witness that abstains tells its keeper: whom it waits for, and the way out.
-//!
-//! Each warning names its command early, since `basin fleet` is told only the first 120 characters.
 
+use basin_reading::warning::Warning;
 use basin_reading::{NodeKey, Page};
 
 use super::{Forgotten, Memory, Recovery, Situation, Standing};
 use crate::consensus::Span;
 use crate::roster::KnownRoster;
 
-const WAY_OUT: &str = "may need `basin recover`";
-
 impl Recovery {
-    pub fn warnings(&self, at: Situation) -> Vec<String> {
+    pub fn warnings(&self, at: Situation) -> Vec<Warning> {
         // Until then the answers to its late greeting are on their way.
         if at.up_ms() < at.two_periods_ms() + at.rosters.schedule().period_ms {
             return Vec::new();
@@ -21,13 +18,12 @@ impl Recovery {
         }
         let of_epochs = self.forgotten_epochs(at).next().map(|span| {
             let why = self.why(at, at.rosters.at(span.first), |it| it.has_any_of(span));
-            let epoch = span.first;
-            format!("this witness {WAY_OUT}: it has forgotten its votes on epoch {epoch}{why}")
+            Warning::ForgotEpoch { epoch: span.first, why: why.into() }
         });
         [self.of_the_log(at), of_epochs, self.of_the_stations(at)].into_iter().flatten().collect()
     }
 
-    fn of_the_log(&self, at: Situation) -> Option<String> {
+    fn of_the_log(&self, at: Situation) -> Option<Warning> {
         let (roster, memory) = (at.rosters.newest(), self.memory(at));
         if memory == Memory::Sure || !at.is_seated(roster) {
             return None;
@@ -42,46 +38,27 @@ impl Recovery {
                 Some(_) => None,
             }
         };
-        let why = String::from_iter(self.doubtful_witnesses(at).filter_map(reason));
+        let why = String::from_iter(self.doubtful_witnesses(at).filter_map(reason)).into();
         Some(match memory {
-            Memory::Lost => format!(
-                "this witness {WAY_OUT}: it has forgotten its votes on the log's next record{why}"
-            ),
-            _ => format!(
-                "this witness may need `basin vouch`: since its start it votes on no page or swap{why}. If it \
-                 was not put back from a copy, run `basin vouch CONFIG --reach {} --roster {}` there, or without \
-                 the options for all its reaches",
-                roster.reach, roster.generation
-            ),
+            Memory::Lost => Warning::ForgotRecord { why },
+            _ => Warning::Unsure { reach: roster.reach, generation: roster.generation, why },
         })
     }
 
-    fn of_a_lost_mark(&self, at: Situation) -> String {
+    fn of_a_lost_mark(&self, at: Situation) -> Warning {
         let roster = at.rosters.newest();
-        let (why, reach) = (self.why(at, roster, |it| it.everything), roster.reach);
-        let generation = roster.generation;
-        format!(
-            "this witness may need `basin vouch` or `basin recover`: it has no mark and votes on nothing{why}. \
-             If the authority confirms that roster {generation} is the newest and no recovery is under way, run \
-             `basin vouch CONFIG --reach {reach} --roster {generation}` there"
-        )
+        let why = self.why(at, roster, |it| it.everything).into();
+        Warning::NoMark { reach: roster.reach, generation: roster.generation, why }
     }
 
     /// Only an open epoch of the next page holds anything up.
-    fn of_the_stations(&self, at: Situation) -> Option<String> {
+    fn of_the_stations(&self, at: Situation) -> Option<Warning> {
         let first = at.log.state().first_votable()?;
         let last = self.first_own_epoch(at).min(first.saturating_add(Page::EPOCHS)) - 1;
         let epoch = at.open_spans(Span { first, last }).last()?.first;
         (at.is_seated(at.rosters.at(epoch)) && !self.has_heard_the_signers(at, epoch)).then(|| {
             let is_older = |it: &KnownRoster| it.generation < at.rosters.at(epoch).generation;
-            let retire = match at.holders().any(is_older) {
-                true => ". The holders of old shares count too, until `basin retire` erases those",
-                false => "",
-            };
-            format!(
-                "this witness {WAY_OUT}: it has restarted, and hears too few stations that remember \
-                 epoch {epoch}{retire}"
-            )
+            Warning::FewRemember { epoch, has_old_shares: at.holders().any(is_older) }
         })
     }
 

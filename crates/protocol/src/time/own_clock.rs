@@ -5,6 +5,7 @@
 //!
 //! A node saves only a jump that it has seen. So a start on a later clock is an outage, and no jump.
 
+use basin_reading::warning::Warning;
 use serde::{Deserialize, Serialize};
 
 use super::carried;
@@ -68,7 +69,7 @@ impl OwnClock {
         self.is_saved = true;
         let save =
             put(Label(JUMP_LABEL.into()), &Jump { unix_ms, monotonic_ms, to_ms: now.unix_ms });
-        let notice = self.warning(now).map(|text| Action::Notice(Severity::Warning, text));
+        let notice = self.warning(now).map(|it| Action::Notice(Severity::Warning, it.to_string()));
         [save].into_iter().chain(notice).collect()
     }
 
@@ -78,12 +79,9 @@ impl OwnClock {
         std::mem::take(&mut self.is_saved).then(|| Action::Erase(Label(JUMP_LABEL.into())))
     }
 
-    pub fn warning(&self, now: Now) -> Option<String> {
+    pub fn warning(&self, now: Now) -> Option<Warning> {
         let seconds = self.jump_ms(now)?.saturating_add(500) / 1000;
-        Some(format!(
-            "the clock has jumped ahead by {seconds} s. If it is wrong, set it back. If it is right \
-             and the reach has stopped, run `basin confirm-clock` on each witness's machine"
-        ))
+        Some(Warning::ClockJumped { seconds })
     }
 }
 

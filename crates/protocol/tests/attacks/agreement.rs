@@ -48,6 +48,9 @@ fn a_witness_warns_of_a_link_that_is_close_to_delta_for_long_and_only_while_it_i
     assert!(warnings_after(2, DELTA_MS).is_empty());
     assert!(warnings_after(12, DELTA_MS / 3).is_empty());
     let warnings = warnings_after(7, DELTA_MS / 2 - 1);
-    assert!(matches!(&warnings[..], [it] if it.ends_with("clock of n3")), "{warnings:?}");
+    assert!(
+        matches!(&warnings[..], [it] if it.to_string().ends_with("clock of n3")),
+        "{warnings:?}"
+    );
     assert!(warnings_after(8, 1).is_empty());
 }

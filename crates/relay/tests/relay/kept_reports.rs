@@ -258,7 +258,9 @@ async fn live_reports_that_the_disk_refused_are_fetched_once_it_takes_them() {
     relay.archive.publish_reports(epoch, &doubtful(&rig, epoch));
     rig.start(0..1);
     eventually("the search for gaps is due", async || rig.group.now() > epoch + 9).await;
-    let warns = || relay.archive.status().warnings.iter().any(|it| it.contains("not being kept"));
+    let warns = || {
+        relay.archive.status().warnings.iter().any(|it| it.to_string().contains("not being kept"))
+    };
     eventually("it warns", async || warns()).await;
     // Later reports push them out of the memory.
     relay.archive.publish_reports(epoch + 25, &[]);

@@ -419,7 +419,7 @@ async fn a_client_gets_whatever_answers_have_come_and_a_bad_nonce_is_refused() {
     for query in ["", "?nonce=", "?nonce=ab", &format!("?nonce={nonce}00")] {
         let refusal = get(node, &format!("present{query}")).await.success().unwrap_err();
         assert!(
-            matches!(&refusal, ClientError::Refused { status: 400, error } if error.contains("nonce"))
+            matches!(&refusal, ClientError::Refused { status: 400, error, .. } if error.contains("nonce"))
         );
     }
     panel.say([HONEST; 2]);

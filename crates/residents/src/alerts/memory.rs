@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use basin_archive::lock;
 use basin_reading::ReachId;
+use basin_reading::warning::Warning;
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -71,8 +72,7 @@ impl AlertMemory {
             unsaved.notified().await;
             if let Err(error) = self.save(reach).await {
                 tracing::error!(path = %self.path(reach).display(), %error, "cannot save the alerts");
-                let warning = "the flood alerts cannot be saved: the log says why".into();
-                reach.archive.set_process_warnings("alerts", vec![warning]);
+                reach.archive.set_process_warnings("alerts", vec![Warning::AlertsUnsaved]);
                 while self.save(reach).await.is_err() {
                     sleep(RETRY_EVERY).await;
                 }

@@ -203,7 +203,8 @@ impl Net {
     }
 
     pub fn warnings(&self, index: usize) -> String {
-        self.nodes[index].transport.warnings(self.now).join("\n")
+        let warnings = self.nodes[index].transport.warnings(self.now);
+        Vec::from_iter(warnings.iter().map(ToString::to_string)).join("\n")
     }
 
     pub fn take_received(&mut self, index: usize) -> Vec<Received> {

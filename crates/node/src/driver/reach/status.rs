@@ -10,10 +10,11 @@ use std::time::{Duration, Instant};
 use basin_archive::Archive;
 use basin_archive::metrics::Sample;
 use basin_protocol::{Event, Role, Setup, Status};
+use basin_reading::warning::Warning;
 
 use super::Reach;
 use crate::clock;
-use crate::driver::{gauge, health};
+use crate::driver::health;
 
 /// While a node catches up, a summary follows each turn within so long.
 const CATCHING_UP_INTERVAL: Duration = Duration::from_millis(250);
@@ -83,6 +84,11 @@ impl Reach {
         // A reading waits for three of a witness's syncs in a row.
         vitals.is_disk_slow = self.role == Role::Witness
             && self.commits.often_take_over(SLOW_COMMIT.max(self.period() / 3));
+        if self.role == Role::Witness {
+            let age = |(peer, since): (_, Instant)| (peer, since.elapsed().as_millis() as u64);
+            vitals.link_ages_ms = self.links.with(|it, _| it.connected_since().map(age).collect());
+            vitals.silences_ms = self.links.with(|it, _| it.last_arrivals().map(age).collect());
+        }
         self.handle(Event::Vitals(Box::new(vitals))).map(drop)
     }
 
@@ -105,12 +111,9 @@ impl Reach {
         let mut warnings = told.warnings.clone();
         if self.role == Role::Witness && self.archive.lacks_old_history() {
             // The desk is told only the first warning, and to overlook this one loses readings.
-            warnings.insert(
-                0,
-                "it lacks old history: empty no other witness until it has copied that".into(),
-            );
+            warnings.insert(0, Warning::LacksHistory);
         }
-        warnings.extend(self.gauge_fault().map(|cause| format!("{}: {cause}", gauge::WARNING)));
+        warnings.extend(self.gauge_fault().map(|cause| Warning::NoLevel(cause.into())));
         // The witnesses are told only the first warning, and a broken spare must hide no other.
         let [on_second_link, broken_second_link] = self.links.second_link_warnings();
         warnings.extend(on_second_link);

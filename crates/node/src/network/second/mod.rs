@@ -18,6 +18,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use basin_reading::warning::Warning;
 use basin_reading::{NodeKey, ReachId};
 use basin_transport::envelope::{Content, Envelope, Id};
 use basin_transport::{Contact, Transport, Versions};
@@ -49,7 +50,7 @@ struct State {
     /// See [`socket::is_routed_by`].
     is_rerouted: bool,
     look_at_routes_at: Instant,
-    logged: Option<String>,
+    logged: Option<Warning>,
 }
 
 impl State {
@@ -165,20 +166,20 @@ impl TwoLinks {
     }
 
     /// That the second link is in use, and that it has failed its test.
-    pub fn warnings(&self) -> [Option<String>; 2] {
+    pub fn warnings(&self) -> [Option<Warning>; 2] {
         let state = lock(&self.state);
         [self.use_warning_of(&state), self.test_warning_of(&state)]
     }
 
-    fn use_warning_of(&self, state: &State) -> Option<String> {
-        state.is_on_second().then(|| format!("it is on its second link, {}", self.name))
+    fn use_warning_of(&self, state: &State) -> Option<Warning> {
+        state.is_on_second().then(|| Warning::OnSecondLink(self.name.to_string().into()))
     }
 
-    fn test_warning_of(&self, state: &State) -> Option<String> {
+    fn test_warning_of(&self, state: &State) -> Option<Warning> {
         state.chooser.has_failed_test().then(|| {
             let why = state.second.as_ref().err().map(|error| format!("{error:#}"));
             let why = why.as_deref().unwrap_or("the witnesses do not answer there");
-            format!("its second link, {}, does not work: {why}", self.name)
+            Warning::SecondLinkBroken { link: self.name.to_string().into(), why: why.into() }
         })
     }
 }

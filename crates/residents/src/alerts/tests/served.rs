@@ -8,6 +8,7 @@ use axum::body::{Body, to_bytes};
 use axum::http::Request;
 use basin_archive::wire::ErrorJson;
 use basin_archive::{Keyed, Limits, Server, listen};
+use basin_reading::warning::Warning;
 use serde_json::json;
 use tower::ServiceExt;
 
@@ -394,7 +395,7 @@ async fn a_peer_adds_only_links_to_the_caches_feed_and_only_for_newer_readings()
     let mut relay = Relay::steady(20);
     relay.run(19);
     saved::save(&relay.file(), &relay.watcher.given).unwrap();
-    relay.archive.set_fault("disk", Some("it is full".into()));
+    relay.archive.set_fault("disk", Some(Warning::DiskLow));
     let residents = relay.open(EXAMPLE, "a:1").unwrap();
     let [stale, newer] = [19, 20].map(|it| format!("{}-{:016}", FIRST + it, 0));
     let documents = [&stale, &newer, "../../evil"].map(|name: &str| {
