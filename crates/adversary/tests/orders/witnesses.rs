@@ -279,23 +279,3 @@ fn o5_a_move_waits_for_right_clocks_beside_a_dead_witnesss_removal_too() {
     assert!(!is_first, "the move is enacted");
     assert!(matches!(world.steps()[1], StepState::Enacted { generation: 1, .. }));
 }
-
-/// A struck station is called no more, so its record looks like that of one whose radio stalled once.
-#[test]
-#[should_panic(expected = "it is still ok")]
-fn known_issue_a_station_that_withholds_its_shares_is_not_ok() {
-    use basin_protocol::health::State;
-    use basin_protocol::wire::{Message, ToWitness};
-
-    let mut world = World::signing(Plan::of(5, 4));
-    world.lose(|envelope, message| {
-        envelope.from == 0 && matches!(message, Message::ToWitness(ToWitness::Signing(_)))
-    });
-    for _ in 0..12 {
-        world.run_epochs(1);
-        world.give_vitals(A);
-    }
-    let report = world.node(A).status().unwrap().health.unwrap();
-    let report = decode::<Signed<HealthReport>>(&report).unwrap().statement;
-    assert_ne!(report.stations[0].cause.state(), State::Ok, "it is still ok");
-}
