@@ -30,6 +30,7 @@ pub enum Absence {
     Silent(String),
     NotServed,
     Starting,
+    Unreadable,
     Unsigned,
     /// Its report is dated so far from this machine's time.
     Stale {
@@ -135,7 +136,7 @@ impl Round<'_> {
 
 pub(super) fn check(json: HealthJson, rosters: &Rosters, witness: &NodeKey) -> Answer {
     let signed: Signed<HealthReport> =
-        decode(&json.report.ok_or(Absence::Starting)?.0).or(Err(Absence::Unsigned))?;
+        decode(&json.report.ok_or(Absence::Starting)?.0).or(Err(Absence::Unreadable))?;
     let roster = rosters.get(signed.statement.generation).ok_or(Absence::Unsigned)?;
     signed.check(roster.scope, witness).or(Err(Absence::Unsigned))?;
     Ok(signed.statement)

@@ -160,6 +160,8 @@ fn a_report_counts_only_for_the_witness_that_signed_it() {
     let json = HealthJson { reach, recovery: 0, generation: 0, report };
     let answers = [11, 12].map(|it| ask::check(json.clone(), &rosters, &identity(it).key()));
     assert_eq!(answers, [Ok(signed.statement), Err(Absence::Unsigned)]);
+    let foreign = HealthJson { report: Some(Encoded(vec![0xff; 40].into())), ..json };
+    assert_eq!(ask::check(foreign, &rosters, &identity(11).key()), Err(Absence::Unreadable));
 }
 
 #[test]

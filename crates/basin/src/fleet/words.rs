@@ -53,6 +53,11 @@ pub fn absence(absence: &Absence) -> String {
         Absence::Starting => {
             "gives no report: it has just started, or `basin status` says why".into()
         }
+        Absence::Unreadable => {
+            "gave a report that this program cannot read: if it speaks another wire \
+                                format, use that format's program in /usr/lib/basin"
+                .into()
+        }
         Absence::Unsigned => "gave a report that it has not signed under this charter".into(),
         Absence::Stale { off_ms } => format!(
             "gave a report dated {} from this machine's time: it is stuck, or a clock is wrong",
