@@ -263,7 +263,7 @@ impl Given {
     }
 }
 
-fn severity(stage: Option<&Stage>) -> Option<Severity> {
+pub fn severity(stage: Option<&Stage>) -> Option<Severity> {
     stage.map(|it| it.severity)
 }
 

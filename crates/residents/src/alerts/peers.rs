@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use super::given::{ALERTS_KEPT, Given, Moment};
+use super::given::{ALERTS_KEPT, Given, Moment, severity};
 use super::message::{Heading, Settings};
 use crate::course::height;
 
@@ -57,8 +57,11 @@ impl Given {
     pub fn end_peers_warnings(&mut self, settings: &Settings, peers: &[Heard], at: Moment) {
         let mut newest = self.alerts.iter().rev();
         let (Some(fall), earlier) = (newest.next(), newest.next()) else { return };
-        let stages = [earlier.and_then(|it| it.stage.as_ref()), fall.stage.as_ref()];
-        let is_lower = height(stages[1]) < height(stages[0]) && fall.settings == settings.digest();
+        let (before, stage) = (earlier.and_then(|it| it.stage.as_ref()), fall.stage.as_ref());
+        // A stage of other settings may be on another datum, so only its severity can be compared.
+        let stages = [before.filter(|it| settings.place.stages.contains(it)), stage];
+        let is_lower = (height(stage) < height(stages[0]) || severity(stage) < severity(before))
+            && fall.settings == settings.digest();
         if fall.is_warning() && !is_lower {
             return;
         }

@@ -75,3 +75,20 @@ fn a_stage_keeps_its_hysteresis_across_a_calibration() {
     relay.learn(25..26, ZERO_MM + 5850);
     assert_ne!(consumer.poll(&mut relay, 25), [MAJOR]);
 }
+
+#[test]
+fn a_peers_warning_does_not_make_a_lower_datum_pass_for_a_fall() {
+    let lower = EXAMPLE.replace("level_mm = 6000", "level_mm = 5900");
+    let lower = lower.replace("hysteresis_mm", "datum = 'NAVD88'\nhysteresis_mm");
+    let (mut relay, mut peer) = (Relay::steady(20), Relay::new());
+    relay.run(19);
+    for (it, minute) in [(&mut peer, 20), (&mut relay, 21)] {
+        calibrate(it);
+        it.restart(&lower, minute);
+        it.learn(minute..minute + 1, 5950);
+    }
+    peer.run(20);
+    relay.watcher.peers = vec![Default::default()];
+    relay.watcher.peers[0].note(peer.watcher.given.standing_warning());
+    assert_eq!(Consumer::default().poll(&mut relay, 21), [MAJOR]);
+}
