@@ -159,6 +159,19 @@ def test_a_power_cut_at_any_sync_of_the_first_start_loses_nothing(basin, tmp_pat
     assert count > 5
 
 
+@pytest.mark.parametrize("basin", ["format-5", "format-9"], indirect=True)
+def test_old_parts_give_back_the_shares_that_the_first_reading_needs(basin, tmp_path):
+    """Two of four stations can make no new sharing, so no newer parts can stand in."""
+    history = map(json.loads, (basin.directory / "history").read_text().splitlines())
+    stopped_s = max(line.get("time_ms", 0) for line in history) // 1000
+    for name in "r01-s01", "r01-s02":
+        shutil.rmtree(basin.directory / "nodes" / name / "data")
+    with Clock(tmp_path, round(stopped_s + OUTAGE_S - time.time())).for_new_processes():
+        basin.command("up", "--detach")
+    basin.reread_cluster()
+    wait_for("a new reading", lambda: basin.latest()["epoch"] > stopped_s + OUTAGE_S)
+
+
 def keep_all(nodes: Path, epoch: int) -> None:
     assert holders(nodes, f"permit-{epoch}")
 
