@@ -1,0 +1,1 @@
+"""What dams tell their gates, and relays tell residents, while a flood destroys the gauges."""
