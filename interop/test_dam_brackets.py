@@ -117,3 +117,26 @@ def views(basin: SmallBasin) -> list[dict]:
     argv = [sys.executable, "-c", script, basin.directory.with_name("dam-w1") / "r01.pem"]
     client = subprocess.check_output([*argv, basin.url("")], cwd=ROOT / "clients" / "python")
     return [get_json(basin.url("/v1/reaches/r01/status")), *commands, json.loads(client)]
+
+
+class Blind(AssertionError):
+    """Only this counts as the known issue."""
+
+
+@pytest.mark.xfail(strict=True, raises=Blind, reason="too few are left to vouch for the new scale")
+def test_known_issue_a_dam_has_a_bracket_after_a_calibration_that_too_few_can_sign(
+    basin: SmallBasin, tmp_path: Path
+) -> None:
+    with ExitStack() as stack:
+        dam = dam_on(basin, stack, "relay1")
+        dam.wait_until(quality=GOOD)
+        for name in (*LIARS, HONEST[-1]):
+            basin.kill(name)
+        dam.wait_until(quality=BRACKETED)
+        (tmp_path / "table.csv").write_text("raw_mm,level_mm\n0,5\n9000,9005\n")
+        orders = tmp_path / "orders.csv"
+        orders.write_text(f"action,reach,name,value\ncalibrate,r01,{HONEST[0]},table.csv\n")
+        basin.command("swap", f"--list={orders}")
+        time.sleep(3 * PERIOD_MS / 1000)
+        if dam.bracket() == (NO_LEVEL, NO_LEVEL):
+            raise Blind

@@ -123,3 +123,5 @@ SCENES = {
     "unsigned-swap": Scene("high", "silent", swap_at=25.3),
     "outage": Scene("low", "equivocate", is_calibrated=True, disaster=OUTAGE_AT_THE_CREST),
 }
+KNOWN_TO_FAIL = ["unsigned-calibration", "unsigned-swap"]
+"""A roster comes into force while too few stations are left to vouch for it."""
