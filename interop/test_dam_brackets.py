@@ -140,3 +140,17 @@ def test_known_issue_a_dam_has_a_bracket_after_a_calibration_that_too_few_can_si
         time.sleep(3 * PERIOD_MS / 1000)
         if dam.bracket() == (NO_LEVEL, NO_LEVEL):
             raise Blind
+
+
+@pytest.mark.xfail(strict=True, raises=Blind, reason="it tells no time until a quorum greets it")
+def test_known_issue_a_dam_starts_after_one_of_the_last_three_witnesses_has_restarted(
+    basin: SmallBasin,
+) -> None:
+    for name in ("w4", "w5", "w2"):
+        basin.kill(name)
+    basin.start("w2")
+    time.sleep(2 * PERIOD_MS / 1000)
+    with ExitStack() as stack:
+        seen = watch([dam_on(basin, stack, "relay1")], 3)
+        if BRACKETED not in {quality for quality, _ in seen}:
+            raise Blind

@@ -129,20 +129,18 @@ class Judge:
         polls = [it for it in self.lines["registers"] if it["dam"] == dam]
         messages = [it for it in self.lines["mqtt"] if it["dam"] == dam]
         self.demand("every dam was polled", bool(polls), self.scene)
+        # A level that came and went between two polls is still in the messages.
+        told = [it["message"][key] for it in messages for key in ("reading", "bracketed")]
+        course = defaultdict(set)
+        for level in filter(None, polls + told):
+            course[level["epoch"]].add(level["level_mm"])
         for begin_ms, end_ms in zip(starts, [*ends, self.end_ms], strict=False):
             life = [it for it in polls if begin_ms <= it["at_ms"] and it["done_ms"] < end_ms]
-            self.judge_levels(life)
+            self.judge_levels(life, course)
             self.judge_deadlines(dam, life, begin_ms, end_ms)
         self.judge_messages(messages, polls, ends)
 
-    def judge_levels(self, life: list[Line]) -> None:
-        course: dict[int, set[int]] = defaultdict(set)
-        for poll in life:
-            if poll["level_mm"] != NONE:
-                course[poll["epoch"]].add(poll["level_mm"])
-        # A dam's first level may have come and gone before its first poll.
-        before = min(course, default=0) - 1
-        course[before] = {it["level_mm"] for it in self.lines["registers"] if it["epoch"] == before}
+    def judge_levels(self, life: list[Line], course: dict[int, set[int]]) -> None:
         for last, poll in zip([None, *life], life, strict=False):
             quality = poll["quality"]
             self.notes[f"polls at quality {quality}"] += 1

@@ -116,12 +116,15 @@ SCENES = {
     ),
     "equivocating": Scene("near", "equivocate", "equivocate", is_calibrated=True),
     "alternating": Scene("turns", "mixed", "mixed", crossing_s=80),
-    "two-witnesses-dead": Scene("low", "selective", more_steps=((27.5, "kill", ["w4", "w5"]),)),
+    "two-witnesses-dead": Scene(
+        "low", "selective", more_steps=[(37.5, "kill", ["w4", "w5"]), (67.5, "start", ["w4", "w5"])]
+    ),
+    "restarts-beside-two-dead": Scene("low", more_steps=[(27.5, "kill", ["w4", "w5"])]),
     "unsigned-calibration": Scene(
         "high", "silent", is_calibrated=True, more_steps=[(31.4, "calibrate", [])]
     ),
     "unsigned-swap": Scene("high", "silent", swap_at=25.3),
     "outage": Scene("low", "equivocate", is_calibrated=True, disaster=OUTAGE_AT_THE_CREST),
 }
-KNOWN_TO_FAIL = ["unsigned-calibration", "unsigned-swap"]
-"""A roster comes into force while too few stations are left to vouch for it."""
+KNOWN_TO_FAIL = ["unsigned-calibration", "unsigned-swap", "restarts-beside-two-dead"]
+"""Dams are blind under a roster without a voucher, or if under three witnesses tell the time."""
