@@ -14,7 +14,7 @@ use super::Api;
 use super::answer::{Answer, Cache, Params, Reach, Refusal, Span, parse_number, parse_step};
 use super::in_parts;
 use super::outcomes::require_current;
-use crate::wire::{LateCursor, MAX_REPORT_EPOCHS_PER_ANSWER, OutcomeJson, VoucherJson};
+use crate::wire::{LateCursor, MAX_REPORT_EPOCHS_PER_ANSWER, OutcomeJson, Verdict, VoucherJson};
 use crate::{Archive, Finding};
 
 /// A disk that stalls for longer is like one that fails: reports are then served from memory.
@@ -66,8 +66,9 @@ pub async fn one(
     timeout(SYNC_PATIENCE, archive.reports_synced()).await.ok();
     let mut json = json_of(&reports)?;
     json.voucher = voucher.as_deref().map(VoucherJson::from);
-    // A late report may still be added.
-    Ok(Cache::Seconds(1).on(Json(json)))
+    // A late report may still be added, and an outcome may come at any moment.
+    let is_unknown = json.outcome.verdict == Verdict::Unknown;
+    Ok(if is_unknown { Cache::Never } else { Cache::Seconds(1) }.on(Json(json)))
 }
 
 #[derive(Deserialize)]
