@@ -30,7 +30,7 @@ tests:
         alertname: BasinWitnessQuorumAtRisk
         exp_alerts:
           - exp_labels: { severity: page }
-            exp_annotations: { summary: "Witnesses down: 1. A reach stops when it loses two of its four." }
+            exp_annotations: { summary: "Witnesses down: 1. A reach stops when it loses two of its five." }
 
   - name: a busy witness gets a ticket, and one that keeps shedding a page
     interval: 1m
