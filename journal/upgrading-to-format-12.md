@@ -24,7 +24,7 @@ About 25 more runs had 4 to 6 stations and epochs of 2 s. Most scenes ran once.
 | Five epochs open beside a dead witness | Those of a stop | The old log could enact no order. After a stop and a start they were undecided, and readings went on |
 
 Old backups, exports, CSV files, plans, orders and an enrolment file all worked with the new program. Old dams followed a reach through a rebuild.
-A new dam had quality 1 from old relays, and no level from old stations.
+A new dam gave no level before the change, from old relays or old stations: it stayed at quality 4. Before it asked the stations for the time, old relays had given it quality 1.
 
 ## What was mended
 
