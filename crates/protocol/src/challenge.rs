@@ -53,4 +53,9 @@ impl Ration {
         self.spent += u64::from(is_left);
         is_left
     }
+
+    /// Gives back an answer for which no station was asked for a share.
+    pub fn refund(&mut self) {
+        self.spent = self.spent.saturating_sub(1);
+    }
 }

@@ -56,6 +56,37 @@ fn p5_stations_that_are_too_few_to_sign_answer_by_their_own_keys() {
 }
 
 #[test]
+fn p5_challenges_that_too_few_could_sign_leave_the_ration_whole() {
+    let mut world = World::signing(Plan::of(8, 4));
+    (4..8).for_each(|id| world.crash(id));
+    assert_eq!(ask(&mut world, 0, Signers::Key, 4 * SAVED_ANSWERS + 8), None);
+    (4..8).for_each(|id| world.restart(id));
+    world.run_epochs(2);
+    for _ in 0..4 {
+        world.node_mut(0).challenge_answers.clear();
+        assert!(ask(&mut world, 0, Signers::Key, 2).is_some());
+    }
+}
+
+#[test]
+fn p5_a_server_takes_only_a_witnesss_answer_and_only_a_true_one() {
+    let mut world = World::signing(Plan::of(5, 4));
+    let (witness, nonce) = (world.founding_witnesses()[0], Nonce([1; 32]));
+    world.challenge(0, Signers::Stations, Some(nonce));
+    world.run_epochs(2);
+    world.challenge(0, Signers::Stations, None);
+    world.run_epochs(2);
+    let answer = world.node_mut(0).challenge_answers.pop().unwrap();
+    let server = world.founding_witnesses()[1];
+    for (from, nonce, taken) in [(0, nonce, 0), (witness, nonce, 1), (witness, Nonce([2; 32]), 1)] {
+        let message = Message::Challenge(challenge::Message::Answer(nonce, answer.clone().into()));
+        world.inject(from, server, message.encode());
+        world.run_for_ms(2 * world.delta_ms());
+        assert_eq!(world.node(server).challenge_answers.len(), taken);
+    }
+}
+
+#[test]
 fn p5_a_flood_is_rationed_and_keeps_no_other_client_from_its_answer() {
     let mut world = World::signing(Plan::of(5, 4));
     let (epochs, stranger) = (6 * EPOCHS_PER_ANSWER, world.ids(Role::Witness)[0]);

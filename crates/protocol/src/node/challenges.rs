@@ -57,6 +57,9 @@ pub(super) struct Challenges {
     ration: Ration,
     memory: Memory,
     signing: Option<(Pool, Coordinator)>,
+    /// Whether enough stations have offered to sign that pool. Dams ask all through an outage, and must find
+    /// the ration whole when it ends.
+    is_attempted: bool,
     gathering: Option<(Pool, BTreeMap<NodeKey, Signature>)>,
     look_at_ms: Option<u64>,
 }
@@ -93,6 +96,7 @@ impl Challenges {
         for coordinated in coordinated {
             match coordinated {
                 Coordinated::Call(to, call) => {
+                    self.is_attempted |= call.attempt.is_some();
                     let call = ToStation::Signing { permit: None, call };
                     turn.send(to, &wire::Message::ToStation(call));
                 }
@@ -138,7 +142,14 @@ impl Node {
                 nonces.extend(nonce.map(|it| (from, (it, epoch))));
                 self.answer_challenges(turn);
             }
-            Message::Answer(nonce, answer) => return self.on_answer(turn, nonce, *answer),
+            // Anybody can get a true answer, and each copy of one would cost up to 15 signatures' checks.
+            Message::Answer(nonce, answer) => {
+                if from == self.known.me
+                    || self.known.peers.get(&from).is_some_and(|it| it.is_witness)
+                {
+                    return self.on_answer(turn, nonce, *answer);
+                }
+            }
             Message::AskWord(nonce, epoch) => {
                 let station = self.station.as_ref().ok_or(Offence::Malformed)?;
                 let open = turn.view(&self.known).epoch();
@@ -192,7 +203,11 @@ impl Node {
         let (view, now_ms) = (turn.view(&self.known), turn.now.unix_ms);
         let (roster, challenges) = (self.known.rosters.at(view.epoch()), &mut self.challenges);
         let is_over = |pool: &Pool| pool.challenge.epoch + 1 < view.epoch();
-        challenges.signing.take_if(|(pool, _)| is_over(pool));
+        if challenges.signing.take_if(|(pool, _)| is_over(pool)).is_some()
+            && !challenges.is_attempted
+        {
+            challenges.ration.refund();
+        }
         challenges.gathering.take_if(|(pool, _)| is_over(pool));
         if let Some(pool) = challenges.take_turn(view, Signers::Stations) {
             let question = Message::AskWord(pool.challenge.nonce, pool.challenge.epoch);
@@ -204,7 +219,7 @@ impl Node {
             challenges.memory.strikes.retain(|station, _| view.known.peers.contains_key(station));
             let subject = Subject::challenge(roster.reach, &pool.challenge);
             let coordinator = Coordinator::new(subject, sharings(view), now_ms, &challenges.memory);
-            challenges.signing = Some((pool, coordinator));
+            (challenges.signing, challenges.is_attempted) = (Some((pool, coordinator)), false);
         }
         if let Some((_, coordinator)) = &mut challenges.signing {
             let coordinated = coordinator.wake(now_ms, &mut challenges.memory);
