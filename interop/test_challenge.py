@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import hashlib
+import http.client
 import os
 import threading
 import time
@@ -65,6 +66,21 @@ def test_the_reach_answers_through_any_server(basin: SmallBasin, cache: str) -> 
             Ed25519PublicKey.from_public_bytes(bytes.fromhex(station)).verify(signature, text)
     for query in ("", "?nonce=12", f"?nonce={'0' * 64}&by=witnesses"):
         assert status_of(basin.url(f"{ROOT}/challenge{query}")) == 400
+
+
+def test_one_address_holds_few_of_the_caches_connections(basin: SmallBasin, cache: str) -> None:
+    for station in basin.plan.station_names("r01"):
+        basin.kill(station)
+    with contextlib.ExitStack() as stack:
+        held = []
+        for _ in range(80):
+            client = http.client.HTTPConnection(
+                cache.removeprefix("http://"), source_address=("127.0.0.2", 0)
+            )
+            stack.callback(client.close)
+            client.request("GET", f"{ROOT}/challenge?nonce={'0' * 64}")
+            held.append(client)
+        assert sorted(it.getresponse().status for it in held) == 64 * [200] + 16 * [503]
 
 
 def test_a_dam_behind_the_cache_starts_though_strangers_have_used_up_the_ration(
