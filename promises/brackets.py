@@ -64,7 +64,7 @@ def judge_gate(
     is_healthy = all(
         not it.liars and not it.out and it.witnesses_up == len(it.witnesses) for it in standings
     )
-    if is_healthy and world.tick(reach, now) < world.key_lost_at():
+    if is_healthy:
         judge.check(114, quality != BRACKETED, "a healthy reach is bracketed", evidence)
 
 

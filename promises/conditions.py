@@ -12,8 +12,6 @@ from types import SimpleNamespace
 GRACE_EPOCHS = 2
 FIREWALL_MS = 200  # A cut is recorded before it takes hold.
 ABSENT = ("dead", "paused", "cut")
-KEY_LOST = "half of the stations lost their disks, and under three witnesses kept theirs"
-PARTS = 3  # So many witnesses' parts open a share.
 
 
 def witness_quorum(count):
@@ -149,18 +147,9 @@ class Conditions:
     def excuse_final(self, reach, epoch):
         return None if epoch < self.first_doubt(reach) else "too many witnesses faulty"
 
-    @functools.cache
-    def key_lost_at(self):
-        for t in sorted(t for times in self.disks.values() for t in times):
-            roles = collections.Counter(self.nodes[name].role for name, times in self.disks.items()
-                                        if any(t - self.period < it <= t for it in times))
-            if roles["station"] > self.most_faulty and self.basin.witnesses - roles["witness"] < min(PARTS, self.basin.witnesses - 1):
-                return t
-        return math.inf
-
     def excuse_signing(self, reach, epoch):
         """Whether the reach must still be able to sign and settle, once the faults are over."""
-        return KEY_LOST if self.tick(reach, epoch + 1) > self.key_lost_at() else self.excuse_final(reach, epoch)
+        return self.excuse_final(reach, epoch)
 
     def started_at(self, name, t):
         return max((it.end for it in self.spells[name] if it.what == "dead" and it.end <= t), default=t)

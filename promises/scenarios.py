@@ -4,7 +4,6 @@ Those named `real_*` have 30 stations, and the default period and Δ."""
 import asyncio
 import re
 
-from conditions import KEY_LOST
 from scenes import (REAL, STOPS, check_alerts, check_erasure, check_shares, churn, end, gang, listed_alerts, scenario,
                     sign_alone, upset)
 
@@ -175,14 +174,14 @@ async def witness_disks_while_running(rig):
 
 @scenario
 async def half_the_disks(rig):
-    """No liars. Half of the stations lose their disks together with two witnesses, and later with three."""
+    """No liars. Half of the stations lose their disks together with two witnesses, then with three, and then with all."""
     await rig.up()
     await rig.epochs(5)
-    for count in (2, 3):
+    for count in (2, 3, 5):
         rig.lose_disk("emptied", *rig.stations()[:5], *rig.witnesses()[:count])
         await rig.heal()
         await rig.epochs(15)
-    await end(rig, KEY_LOST)
+    await end(rig)
 
 
 @scenario
