@@ -158,7 +158,7 @@ class Judge:
             if last:
                 self.demand("the epoch never goes back", last["epoch"] <= poll["epoch"], poll)
             if poll["is_steady"]:
-                self.judge_rise(course, poll)
+                self.judge_rise(course, last, poll)
                 self.judge_metrics(poll)
 
     def judge_age(self, epoch: int, poll: Line) -> None:
@@ -175,9 +175,13 @@ class Judge:
             is_towards = level_mm <= high_mm if level_mm > last["level_mm"] else level_mm >= low_mm
             self.demand("quality 6 never moves away from the range", is_towards, poll)
 
-    def judge_rise(self, course: dict[int, set[int]], poll: Line) -> None:
+    def judge_rise(self, course: dict[int, set[int]], last: Line | None, poll: Line) -> None:
         """It is the slope from a level that this dam showed 6 to 60 epochs before."""
         if poll["rise"] == NONE:
+            return
+        has_expired = last and (last["quality"], poll["quality"]) == (GOOD, BRACKETED)
+        if last and has_expired and last["rise"] == poll["rise"]:
+            self.notes["rates that were still those of a level that had just expired"] += 1
             return
         slopes = (
             (poll["level_mm"] - mm) * HOUR_MS / (epochs * self.period_ms)
