@@ -24,7 +24,7 @@ Seven scenes of 76 epochs ran before dams challenged the stations: no liars, and
 One outage cut all 16 honest stations off at the crest, with kills and a calibration meanwhile. Power cuts were not tried.
 In three more runs, of six stations under a shifted clock, both relays were away for six hours, over two calibrations that nobody could vouch for. The witnesses then deleted 486 reports on receipts, and both relays had them all.
 
-The judge was corrected after the first runs. A warning may wait 4 s for an unsettled epoch while a witness is out, as the manual allows, and six did so.
+The judge was corrected after the first runs. A warning may wait 4 s for an unsettled epoch while a witness is out, as the manual allows, and three did so.
 In three polls the rate of rise was still that of a level that had just expired, which the judge counts apart. Views need not agree beside liars that equivocate.
 
 ## What did not
@@ -39,6 +39,7 @@ No run gave a wrong level. These left a gate without one, though 15 honest repor
 | A dam on one station restarts as a swap takes hold, and must challenge the stations | 1 in each of two runs | It had the time only after 9 to 10 s, probably because its first challenge was lost |
 
 With the challenge, a healthy reach also showed 6 in five of 3,664 polls, during a swap, while the recorder itself was stalled for 0.7 s. That was not repeated on a quiet machine.
+With two witnesses dead and no restart after that, every deadline was met. One warning of that run, beside a witness that had just restarted, was later than the judge allows.
 
 ## A wrong guess
 
