@@ -610,3 +610,25 @@ Four more basins had not ended when this was written. One had signed two levels 
 - **P102 broke within the documents' conditions.** In `liars-flood`, one answer of `fleet` had two absent stations as `late`, and not `offline`. Seed 257 showed the same. It was not traced.
 - P1 to P3, P5, P7, P11, P15 to P17 and P24 broke by their plain words only. Beside two lying witnesses, six epochs had two readings, and one signed epoch was called `missed`.
   74 readings were out of range with too many stations lying or out, and 13 beside three lying witnesses. Liars made up the quorum of 133.
+
+## Brackets, order, five witnesses and rebuilding
+
+Somebody who wrote none of the product added P114 to P123 and five scenarios, and gave the rig five witnesses unless a scene needs four. The rows that changed say so.
+Two excuses went: order beside a lying witness or without a quorum, and a key that is lost with emptied data directories. None was added. Beside a witness that lies or is gone, the rig runs `basin vouch` where `fleet` asks.
+
+**Seed 6101** ran 68 of the 91 scenarios: 45 runs on 15538fa9 and 24 on 23070ee6, with 17,022 epochs and 1,091,000 answers. Up to 27 ran at once on six cores, and the recorder stalled for over 250 ms 455 times.
+No answer was wrong and nothing was lost within the documents' conditions. P114 to P121 and P123 held by their plain words, and so did P4.
+
+| Broken within the documents' conditions | Scenario | Cause |
+|---|---|---|
+| P28 | Nearly all | The reports of an epoch whose outcome was `unknown` could be cached for a second. 63e19b3f mends that |
+| P49, P51, P52 | `witnesses-restart-behind-nat` | Beside a silent witness, restarted witnesses waited for `basin vouch`, and no page was signed. `fleet` never said so, because it quoted only each node's first warning, which was about slow reports |
+| P19, P21 | `blackouts`, `two-witness-disks`, `open-epochs` | 52 events were recorded late. Each example that was read came during a stall of the recorder that was longer than its lateness |
+| P7, P22, P26, P102 | `real-stalls` | For some seconds no server reached a quorum of witnesses, so one epoch was late and the next was missed. All packets there pass through one process of the rig, whose cores were saturated. That is the likely cause, and the record cannot prove it |
+
+P1 to P3, P5, P7, P16, P17, P24 and P102 also broke by their plain words only. Two readings were signed in three epochs, beside two lying witnesses of four. Two of five got none.
+`real-past-the-bound` again had 51 readings out of range. Beside those, as beside all the others, no dam called a level good that was over 100 mm off.
+The planting of breaches stopped on a mistake in the new part of the judge, which was then mended.
+
+**A day's swaps in calibrated reaches.** `day-calibrated-*` passed with each of its three strategies on 9fa1a1e5, with seed 301: every epoch was signed on time and in range.
+On 433fbe22 the one with equivocating liars missed an epoch, the one whose liars stall the signing passed, and the third was not run.

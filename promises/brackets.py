@@ -44,7 +44,7 @@ def judge_gate(
         judge.check(115, is_true, "a dam's bracket misses the honest range", evidence)
 
     now = world.epoch_at(reach, shown["t"])
-    epochs = range(world.epoch_at(reach, shown["sent"]) - 1, now + 1)
+    epochs = range(min(world.epoch_at(reach, shown["sent"]), now) - 1, now + 1)
     since = world.tick(reach, epochs[0] - GRACE_EPOCHS)
     is_served = any(
         judge.is_fit(it, reach, world.tick(reach, epochs[0]), shown["t"]) for it in sources
