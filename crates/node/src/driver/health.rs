@@ -30,18 +30,25 @@ pub fn vitals(
     let disk = archive.disk().unwrap_or(DiskSpace { free_bytes: 0, size_bytes: 0 });
     let [disk_free_mb, disk_mb] = [disk.free_bytes, disk.size_bytes]
         .map(|bytes| (bytes / u64::from(MB)).try_into().unwrap_or(u32::MAX));
-    let status = archive.status();
-    let warning = status.warnings.iter().find(|it| !matches!(it, Warning::NoLevel(_)));
     Vitals {
         version: Text::new(metrics::build()),
         gauge_fault: gauge_fault.map(Text::from),
-        warning: warning.cloned(),
+        warning: most_urgent(&archive.status().warnings).cloned(),
         disk_free_mb,
         disk_mb,
         data_kb: (counters.sent_bytes + counters.received_bytes) / 1000,
         up_s: up.as_secs().try_into().unwrap_or(u32::MAX),
         ..Vitals::default()
     }
+}
+
+/// Vitals have room for one warning, so advice must not hide a command that the reach waits for.
+fn most_urgent(warnings: &[Warning]) -> Option<&Warning> {
+    warnings.iter().filter(|it| !matches!(it, Warning::NoLevel(_))).min_by_key(|it| match it {
+        Warning::Unsure { .. } | Warning::NoMark { .. } | Warning::ForgotRecord { .. } => 0,
+        Warning::SlowReports { .. } | Warning::NotRebuildable => 2,
+        _ => 1,
+    })
 }
 
 /// A witness's signed report, as metrics.
@@ -83,4 +90,22 @@ fn claims(vitals: &Vitals) -> [Sample; 4] {
         Sample::new("basin_station_claimed_disk_size_bytes", bytes(vitals.disk_mb)),
         Sample::new("basin_station_claimed_data_bytes_total", vitals.data_kb as f64 * 1000.0),
     ]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn advice_hides_no_command_that_the_reach_waits_for() {
+        let reach = "r01".parse().unwrap();
+        let warnings = [
+            Warning::NotRebuildable,
+            Warning::FewShares { heard: 9, needed: 16 },
+            Warning::Unsure { reach, generation: 0, why: "".into() },
+        ];
+        for count in 1..=warnings.len() {
+            assert_eq!(most_urgent(&warnings[..count]), warnings.get(count - 1));
+        }
+    }
 }
