@@ -2,12 +2,48 @@
 
 One entry for each decision: the problem, the options, the numbers and the wrong guesses. [docs/](../docs) says how the system is now.
 
-Basin's protocol was built twice. **Went** means that the decision went with the first design. An entry's figures, commands and file names
+Basin's protocol was built twice. **Went** means that the decision went with the first design, or with the later change that is linked. An entry's figures, commands and file names
 are those of its day, even where it stands. Rules such as K5 are in [protocol.md](../docs/protocol.md).
+
+## The decisions of 0.3.0
+
+Read these first, since they replace many of the older rules below. [what-is-left](what-is-left.md) says which wrong answers they leave, and why.
+
+| Entry | About |
+|---|---|
+| [dams-act-on-the-bracket](dams-act-on-the-bracket.md) | A gate is given only what 15 reports prove |
+| [the-stations-answer-a-challenge](the-stations-answer-a-challenge.md) | The group key tells a starting dam the time and the roster |
+| [five-witnesses](five-witnesses.md) | Five witnesses bear two liars, and what the fifth costs |
+| [epochs-close-in-order](epochs-close-in-order.md) | An epoch that nobody can swear to is closed as undecided |
+| [every-start-may-be-a-restore](every-start-may-be-a-restore.md) | A witness doubts its log after every start, and guesses nothing |
+| [rebuilding-a-reach](rebuilding-a-reach.md) | A reach keeps its key though its stations are destroyed |
+| [signed-foundings-and-commitments](signed-foundings-and-commitments.md) | Founders sign their key, and dealers their commitments |
+| [nonces-and-copies](nonces-and-copies.md) | Nonces on a machine that has been copied |
+| [leavers-of-an-odd-reach](leavers-of-an-odd-reach.md) | A leaver of a reach of odd size must be running |
+| [a-table-is-part-of-its-swap](a-table-is-part-of-its-swap.md) | A newcomer reports from its first epoch |
+| [an-expiry-for-each-step](an-expiry-for-each-step.md) | A dead command's steps lapse by themselves |
+| [one-word-for-one-step](one-word-for-one-step.md) | A witness's word speaks for one move or removal |
+| [stages-are-stated](stages-are-stated.md) | Flood stages are stated for each datum, and never converted |
+| [warnings-from-the-bracket](warnings-from-the-bracket.md) | Residents are warned while nothing is signed |
+| [gauges-show-life](gauges-show-life.md) | A gauge must show that it is alive |
+| [a-cut-off-stations-record](a-cut-off-stations-record.md) | A station keeps the crest of an outage |
+| [receipts-for-reports](receipts-for-reports.md) | A witness deletes reports only on its relays' receipts |
+| [warnings-are-typed](warnings-are-typed.md) | Warnings are an enum, and `fleet` asks the relays |
+| [ci-side-by-side](ci-side-by-side.md) | The tests that wait for real epochs run side by side |
+
+These entries record the trials of those decisions.
+
+| Entry | About |
+|---|---|
+| [trials-on-five-witnesses](trials-on-five-witnesses.md) | Tries at a second reading, a false `missed`, a fork and a wrong order |
+| [gates-in-a-flood](gates-in-a-flood.md) | What dams and relays said in a recorded flood beside 14 liars |
+| [testing-swaps-stages-and-datums](testing-swaps-stages-and-datums.md) | Calibrated swaps, flood stages and signs of life, on real processes |
+| [testing-rebuilds](testing-rebuilds.md) | The runbook for a rebuild, on real processes |
+| [upgrading-to-format-12](upgrading-to-format-12.md) | The upgrade from 0.2.0, in a flood |
 
 ## Bugs
 
-Bugs 1 to 63 are those of the last release. The later ones were found while those were mended. [promise-checks](promise-checks.md) has each run of the promise check,
+Bugs 1 to 63 were found first. The later ones were found while those were mended. [promise-checks](promise-checks.md) has each run of the promise check,
 and [the-last-round](the-last-round.md) what was checked, and what the fixes cost.
 
 | Bug | About | Now |
@@ -16,7 +52,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [2](bug-02-retire-loses-the-key.md) | `retire` erased the only good sharing | Fixed |
 | [3](bug-03-foreign-erasure-order.md) | An order that named another reach's sharing erased every share | Fixed |
 | [4](bug-04-forgetful-witnesses.md) | Witnesses on old or empty disks denied saved readings | Fixed |
-| [5](bug-05-early-signatures.md) | Signatures for a time that had not come | A [limit](../docs/guarantees.md#limits) |
+| [5](bug-05-early-signatures.md) | Signatures for a time that had not come | A [limit](../docs/known-issues.md) |
 | [6](bug-06-terms-out-of-step.md) | Nodes in different terms | Fixed |
 | [7](bug-07-late-reports.md) | A short stall gave a wrong reading | Fixed |
 | [8](bug-08-minority-of-lies.md) | Eight stuck gauges outvoted 14 honest ones | Fixed |
@@ -34,7 +70,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [20](bug-20-residents-page.md) | The residents' page hides a flood | Fixed |
 | [21](bug-21-dam-clock.md) | A dam after a step of a clock | [Fixed](dam-time-from-the-witnesses.md) |
 | [22](bug-22-doctored-input.md) | `audit`, `export`, `verify` and `status` accept doctored input | Fixed |
-| [23](bug-23-false-verdicts.md) | One lying witness could bend the scorecard | A [limit](../docs/guarantees.md#limits) |
+| [23](bug-23-false-verdicts.md) | One lying witness could bend the scorecard | A [limit](../docs/known-issues.md) |
 | [24](bug-24-two-rosters-of-one-number.md) | The authority signed two rosters of one number | [Fixed](orders-enacted-by-the-log.md) |
 | [25](bug-25-tolerance-left-out.md) | A charter without `tolerance_mm` had no bound on the error | Fixed |
 | [26](bug-26-dam-alarm-and-serial-gauges.md) | A dam forgets its alarm, and a serial gauge's late answer is taken | Fixed |
@@ -47,9 +83,9 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [33](bug-33-departed-dealer.md) | A complaint of a dealer that has left | Fixed |
 | [34](bug-34-undecided-epochs.md) | A dead witness and a lying one stopped the pages for good | Fixed |
 | [35](bug-35-authority-clock.md) | A clock that was ahead on the authority's machine froze the roster | Fixed, but for what is left of 36 |
-| [36](bug-36-fast-witnesses.md) | Witnesses whose clocks ran ahead together | [Fixed](jumped-clocks.md); the rest is a [limit](../docs/guarantees.md#limits) |
-| [37](bug-37-long-outages.md) | After a long outage nodes stayed out for minutes | A [limit](../docs/guarantees.md#limits) |
-| [38](bug-38-lost-witnesses.md) | A node that knew only witnesses that had left | A [limit](../docs/guarantees.md#limits) |
+| [36](bug-36-fast-witnesses.md) | Witnesses whose clocks ran ahead together | [Fixed](jumped-clocks.md); the rest is a [limit](../docs/known-issues.md) |
+| [37](bug-37-long-outages.md) | After a long outage nodes stayed out for minutes | A [limit](../docs/known-issues.md) |
+| [38](bug-38-lost-witnesses.md) | A node that knew only witnesses that had left | A [limit](../docs/known-issues.md) |
 | [39](bug-39-replays.md) | Resumed streams take the readings from the dams | Fixed |
 | [40](bug-40-streams-from-the-future.md) | A clock that ran ahead silenced streams | [Fixed](asking-about-the-present.md) |
 | [41](bug-41-damaged-missed-mark.md) | A damaged `missed` mark stayed `unknown` | Fixed |
@@ -60,29 +96,29 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [45](bug-45-killed-swap.md) | A killed `swap` could not be run again | Fixed |
 | [46](bug-46-small-openings.md) | Five small openings | Fixed |
 | [47](bug-47-silenced-alerts.md) | A lying witness silences `BasinReachNotSigning` | Fixed |
-| [48](bug-48-pleading-liars.md) | Pleading liars on shared processors | A [limit](../docs/guarantees.md#limits) |
+| [48](bug-48-pleading-liars.md) | Pleading liars on shared processors | A [limit](../docs/known-issues.md) |
 | [49](bug-49-erasures-hold-up-swaps.md) | Erasures that hold up a swap | Fixed |
 | [50](bug-50-wiping-parts.md) | Erasing a pile of sharings stalls the witnesses | Fixed |
-| [51](bug-51-first-epochs.md) | A new reach's first epochs | A [limit](../docs/guarantees.md#limits) |
-| [52](bug-52-worst-liars-on-stalling-radios.md) | The worst liars cost epochs on radios that stall | [Open](../docs/guarantees.md#open-bugs) |
-| [53](bug-53-full-radios.md) | Three ways to put an honest station out | A [limit](../docs/guarantees.md#limits) |
+| [51](bug-51-first-epochs.md) | A new reach's first epochs | A [limit](../docs/known-issues.md) |
+| [52](bug-52-worst-liars-on-stalling-radios.md) | The worst liars cost epochs on radios that stall | [Open](../docs/known-issues.md#bugs-within-the-fault-limits) |
+| [53](bug-53-full-radios.md) | Three ways to put an honest station out | A [limit](../docs/known-issues.md) |
 | [54](bug-54-health.md) | An emptied node is healthy without its history, and a station that has left says `unknown` for good | Fixed |
-| [55](bug-55-order-of-publishing.md) | A reading is first published after the next one, and `unknown` is said of epochs before the first | [Fixed](no-new-permit.md); the rest is a [limit](../docs/guarantees.md#limits) |
+| [55](bug-55-order-of-publishing.md) | A reading is first published after the next one, and `unknown` is said of epochs before the first | [Fixed](epochs-close-in-order.md) |
 | [56](bug-56-plain-refusals.md) | Three routes refuse in plain text | Fixed |
 | [56](bug-56-status-of-a-commissioned-reach.md) | `basin status DIR` failed on a commissioned reach | Fixed |
 | [57](bug-57-eased-tests.md) | Tests that were eased, flaky, never run, or blind to a safeguard | Fixed |
 | [58](bug-58-checker-excuses.md) | The checker's judge excused what was promised | Fixed |
 | [58](bug-58-simulator-excuses.md) | The simulator's judge excused what was promised | Fixed |
-| [59](bug-59-as-many-lies-as-truths.md) | As many lies as honest reports | A [limit](../docs/guarantees.md#limits) |
-| [60](bug-60-steep-floods.md) | Silent liars block a very steep flood | A [limit](../docs/guarantees.md#limits) |
-| [61](bug-61-lost-disks.md) | The disks of 15 stations and two witnesses | A [limit](../docs/guarantees.md#limits) |
-| [62](bug-62-resumed-copies.md) | A station resumed from a copy of its memory | A [limit](../docs/guarantees.md#limits) |
-| [63](bug-63-two-witnesses.md) | Two of four witnesses | A [limit](../docs/guarantees.md#limits) |
+| [59](bug-59-as-many-lies-as-truths.md) | As many lies as honest reports | A [limit](../docs/known-issues.md); dams [go by the bracket](dams-act-on-the-bracket.md) |
+| [60](bug-60-steep-floods.md) | Silent liars block a very steep flood | A [limit](../docs/known-issues.md); dams [go by the bracket](dams-act-on-the-bracket.md) |
+| [61](bug-61-lost-disks.md) | The disks of 15 stations and two witnesses | [Fixed](rebuilding-a-reach.md) by five witnesses and rebuilding; the rest is a [limit](../docs/known-issues.md) |
+| [62](bug-62-resumed-copies.md) | A station resumed from a copy of its memory | [Narrowed](nonces-and-copies.md); the rest is a [limit](../docs/known-issues.md) |
+| [63](bug-63-two-witnesses.md) | Two of four witnesses | [Fixed](five-witnesses.md) by a fifth witness; the rest is a [limit](../docs/known-issues.md) |
 | [64](bug-64-late-signers.md) | No signer saved a reading that was signed late | Fixed |
-| [65](bug-65-forked-log.md) | Lost disks forked the log, and stations kept a useless share | [Fixed](a-witness-that-has-forgotten-abstains.md); the rest is a [limit](../docs/guarantees.md#limits) |
-| [66](bug-66-newcomers-vouch.md) | Stations that knew nothing of an epoch vouched for it | [Fixed](a-witness-that-has-forgotten-abstains.md); the rest is a [limit](../docs/guarantees.md#limits) |
+| [65](bug-65-forked-log.md) | Lost disks forked the log, and stations kept a useless share | [Fixed](every-start-may-be-a-restore.md); the rest is a [limit](../docs/known-issues.md) |
+| [66](bug-66-newcomers-vouch.md) | Stations that knew nothing of an epoch vouched for it | [Fixed](a-witness-that-has-forgotten-abstains.md); the rest is a [limit](../docs/known-issues.md) |
 | [67](bug-67-median-moved-onto-a-lie.md) | The honest median was moved onto a lie | Fixed |
-| [68](bug-68-wait-cut-short.md) | The wait for late reports could be cut short | [Open](../docs/guarantees.md#open-bugs) |
+| [68](bug-68-wait-cut-short.md) | The wait for late reports could be cut short | [Open](../docs/known-issues.md#bugs-within-the-fault-limits) |
 | [69](bug-69-no-upgrade.md) | There was no upgrade from the last release | Fixed |
 | [70](bug-70-a-witness-that-never-answers.md) | `swap` seated a witness that never answered | Fixed |
 | [71](bug-71-a-move-before-its-date.md) | A witness's move took effect before its date | Fixed |
@@ -130,15 +166,15 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [113](bug-113-cache-picks-the-worse-relay.md) | One reach that was behind at both relays sent clients to the worse relay | Fixed |
 | [114](bug-114-history-left-behind.md) | Swaps of witnesses lost saved readings | Fixed |
 | [115](bug-115-paused-broker.md) | A paused MQTT broker delivers `good` after it has expired | [Fixed](dam-time-from-the-witnesses.md) |
-| [116](bug-116-parts-left-behind.md) | A witness's swap threw away the parts of stations that were down | A [limit](../docs/guarantees.md#limits) |
-| [117](bug-117-one-wanted-epoch.md) | A metered station fetched for one client at a time | A [limit](../docs/guarantees.md#limits) |
+| [116](bug-116-parts-left-behind.md) | A witness's swap threw away the parts of stations that were down | A [limit](../docs/known-issues.md) |
+| [117](bug-117-one-wanted-epoch.md) | A metered station fetched for one client at a time | Fixed |
 | [118](bug-118-up-and-leavers.md) | `up` failed for ever on a leaver whose identity was gone | Fixed |
 | [119](bug-119-lost-format-mark.md) | A lost empty file kept a node from starting | Fixed |
 | [120](bug-120-status-in-an-old-copy.md) | `status` in a host's directory was wrong after swaps | Fixed |
 | [121](bug-121-stalled-node.md) | A station or witness whose disk had stalled stayed healthy | Fixed |
 | [122](bug-122-leavers-old-disk.md) | A leaver whose old disk was put back kept its share | Fixed |
 | [123](bug-123-unwritable-mark.md) | An identity's directory that could not be written stopped the node | Fixed |
-| [124](bug-124-lost-lock-beside-the-dead.md) | An emptied witness beside a dead one leaves epochs `unknown` | [Fixed](a-witness-that-has-forgotten-abstains.md); the rest is a [limit](../docs/guarantees.md#limits) |
+| [124](bug-124-lost-lock-beside-the-dead.md) | An emptied witness beside a dead one leaves epochs `unknown` | [Fixed](a-witness-that-has-forgotten-abstains.md); the rest is a [limit](../docs/known-issues.md) |
 | [125](bug-125-streams-stay-behind.md) | Behind the cache, streams and `epochs` stayed with a relay that was cut off | Fixed |
 | [126](bug-126-another-sender.md) | A warning stood for ever after the alerts' sender or status was changed in a flood | [Fixed](alerts-expire.md) |
 | [127](bug-127-damaged-lock.md) | A witness whose lock was damaged took its disk for a sound one | Fixed |
@@ -163,7 +199,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [146](bug-146-unnoticed-safeguards.md) | Four safeguards could be taken out, and no test failed | Fixed |
 | [147](bug-147-piled-permits.md) | Permits piled up, were fetched again and again, and drained slowly | [Fixed](no-new-permit.md) |
 | [148](bug-148-overdue-forgotten.md) | A station that had restarted refused a page with an undecided epoch | Fixed |
-| [149](bug-149-honest-pleas.md) | An honest station's pleas were rationed like a liar's | A [limit](../docs/guarantees.md#limits) |
+| [149](bug-149-honest-pleas.md) | An honest station's pleas were rationed like a liar's | A [limit](../docs/known-issues.md) |
 | [150](bug-150-one-part-too-many.md) | A witness's removal left too few parts of a share that was confirmed | Fixed |
 | [151](bug-151-gap-under-an-unsigned-page.md) | A gap under an unsigned page took a minute to fill | Fixed |
 | [152](bug-152-unsettled-after-a-storm.md) | Five epochs stayed `unknown` after a storm | [Fixed](a-witness-that-has-forgotten-abstains.md) |
@@ -197,7 +233,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [180](bug-180-watch-and-an-early-missed.md) | A relay that wrote each epoch off at its tick blinded `watch` | Fixed |
 | [181](bug-181-move-in-some-reaches.md) | `move` gave a witness a new address in some reaches only | Fixed |
 | [182](bug-182-move-left-a-station-stopped.md) | An interrupted `move` left its station stopped | Fixed |
-| [183](bug-183-open-epoch-without-its-stations.md) | An open epoch stays `unknown` for good once its stations are swapped and witnesses restart | A [limit](../docs/guarantees.md#limits) |
+| [183](bug-183-open-epoch-without-its-stations.md) | An open epoch stays `unknown` for good once its stations are swapped and witnesses restart | A [limit](../docs/known-issues.md) |
 | [184](bug-184-cache-goes-back.md) | Once no relay was current, the cache went back to the staler one | [Fixed](alerts-expire.md) |
 | [185](bug-185-streams-stay-with-a-paused-relay.md) | Behind the cache, a dam and `watch` never got past a relay that was paused | Fixed |
 | [186](bug-186-download-from-a-cut-off-relay.md) | The cache took the CSV download from a relay that was cut off | Fixed |
@@ -213,16 +249,16 @@ Each entry says what was fixed, and what is left.
 |---|---|
 | [changed-tests-checked](changed-tests-checked.md) | The tests that changed with the fixes, checked |
 | [contradictions-settled](contradictions-settled.md) | The documents' 35 contradictions |
-| [limits-checked](limits-checked.md) | The arguments that a case cannot be fixed, checked |
-| [scales](scales.md) | Keeping every level on a known scale |
-| [wrong-answers-that-stay](wrong-answers-that-stay.md) | The wrong answers that stay, and why |
+| [limits-checked](limits-checked.md) | The arguments that a case cannot be fixed, checked. Many have since been [mended](what-is-left.md#what-was-mended-in-030) |
+| [scales](scales.md) | Keeping every level on a known scale. The conversion of stages [went](stages-are-stated.md) |
+| [wrong-answers-that-stay](wrong-answers-that-stay.md) | The wrong answers that stay, and why. Many have since been [mended](what-is-left.md#what-was-mended-in-030) |
 | [190](bug-190-a-lie-never-sampled.md) | The test of a witness that lies about the present failed by chance |
 | [191](bug-191-rows-that-vanished.md) | Rows of a CSV file vanished |
 | [192](bug-192-several-readers-of-numbers.md) | Ordinary numbers were refused, and rounded ones taken |
 | [193](bug-193-a-parity-error-dropped-a-digit.md) | A parity error dropped a digit |
 | [194](bug-194-sdi12-one-answer-behind.md) | SDI-12 answers were one behind |
 | [195](bug-195-a-sensor-that-wakes-slowly.md) | A sensor that wakes slowly was never read |
-| [196](bug-196-a-loggers-trace.md) | A logger's trace was misread |
+| [196](bug-196-a-loggers-trace.md) | A logger's trace was misread. The guess at a logger [went](gauges-show-life.md) |
 | [197](bug-197-gauge-commands.md) | Commands outlived their station, or gave no level |
 | [198](bug-198-rtu-stray-and-late.md) | RTU: a stray byte hid the answer, and a late one was taken |
 | [199](bug-199-levels-invented-in-an-outage.md) | Others' outages got sound gauges flagged |
@@ -235,7 +271,7 @@ Each entry says what was fixed, and what is left.
 | [206](bug-206-zero-taken-for-granted.md) | A reference without a table moved the reach to its own zero |
 | [207](bug-207-dam-ignores-the-datum.md) | A dam's level jumped by 100 m at quality 1 |
 | [208](bug-208-reading-before-its-roster.md) | A relay judged a reading by the stages of the old datum |
-| [209](bug-209-no-alerts-after-a-calibration.md) | A calibration silenced flood alerts until somebody converted the stages |
+| [209](bug-209-no-alerts-after-a-calibration.md) | A calibration silenced flood alerts until somebody converted the stages. The conversion [went](stages-are-stated.md) |
 | [210](bug-210-trend-across-two-datums.md) | A trend and an EDR series mixed two datums |
 | [211](bug-211-recovery-undoes-a-calibration.md) | A recovery undid a calibration in silence |
 | [212](bug-212-lapsed-calibration.md) | A calibration that lapsed stopped the reach until the next page |
@@ -262,12 +298,12 @@ Each entry says what was fixed, and what is left.
 | [292](bug-292-wait-ends-with-mail-unread.md) | A station's wait could end with the warning unread |
 | [293](bug-293-turns-overflow.md) | A permit for the last possible epoch crashed a witness |
 | [294](bug-294-second-encoding-of-an-amendment.md) | An amendment had a second encoding |
-| [295](bug-295-readings-out-of-order.md) | Lost precommits put readings out of order |
+| [295](bug-295-readings-out-of-order.md) | Lost precommits put readings out of order. Its rule [went](epochs-close-in-order.md) |
 | [296](bug-296-two-slow-radios.md) | Two slow radios let 14 liars move a level |
 | [297](bug-297-flagged-gauges-help-lies.md) | Flagged gauges pushed the median onto a lie |
 | [299](bug-299-hidden-lock-on-an-enactment.md) | One lying witness had a lapsed order enacted, from a past date |
 | [300](bug-300-false-record-outlives-the-truth.md) | A record by former witnesses' keys stopped a station for good |
-| [301](bug-301-reinstalled-without-the-pin.md) | A witness that was reinstalled without its pinned key voted as a founder |
+| [301](bug-301-reinstalled-without-the-pin.md) | A witness that was reinstalled without its pinned key voted as a founder. The guess [went](every-start-may-be-a-restore.md) |
 | [302](bug-302-forged-branch-in-evidence.md) | A forged branch could win a recovery's evidence |
 | [303](bug-303-wiped-word-replayed.md) | A station's word of wiped shares could be replayed after a recovery |
 | [304](bug-304-sizes-taken-without-a-warning.md) | `init` took sizes at which liars delay or block epochs, without its warning |
@@ -340,22 +376,22 @@ Each entry says what was fixed, and what is left.
 | [later-tests-checked](later-tests-checked.md) | The tests that changed with the later fixes, checked |
 | [monitors-left-as-they-are](monitors-left-as-they-are.md) | Complaints about the monitors that led to no change |
 | [runs-outside-ci](runs-outside-ci.md) | Runs that CI does not make |
-| [seeing-a-restore](seeing-a-restore.md) | Telling a restore from a restart |
+| [seeing-a-restore](seeing-a-restore.md) | Telling a restore from a restart. The guess [went](every-start-may-be-a-restore.md) |
 | [trials-on-the-agreement](trials-on-the-agreement.md) | Trials at the agreement's remaining faults |
 | [500](bug-500-flagged-gauges-let-liars-block.md) | The fix of bug 297 let 14 liars block a reach |
-| [501](bug-501-an-outage-used-up-the-wait.md) | An outage or a restart put readings out of order |
-| [502](bug-502-a-retired-rival-ended-the-wait.md) | Former witnesses' keys put a late epoch out of order |
+| [501](bug-501-an-outage-used-up-the-wait.md) | An outage or a restart put readings out of order. Its rule [went](epochs-close-in-order.md) |
+| [502](bug-502-a-retired-rival-ended-the-wait.md) | Former witnesses' keys put a late epoch out of order. Its rule [went](epochs-close-in-order.md) |
 | [503](bug-503-ceremonies-that-did-not-give-way.md) | Liars' ceremonies did not give way to the epoch |
 | [504](bug-504-ways-round-the-overtime.md) | Three ways round the wait for slow radios |
 | [505](bug-505-attacks-that-did-not-bite.md) | Three attacks did not reach the rules that they test |
 | [530](bug-530-small-change-of-datum.md) | A small change of datum passed at a dam or a relay |
 | [531](bug-531-dropped-roster-confirmed.md) | A server that had missed a recovery served a dropped roster |
-| [532](bug-532-reinstalled-witness-passed-for-new.md) | A reinstalled witness passed for a newcomer |
+| [532](bug-532-reinstalled-witness-passed-for-new.md) | A reinstalled witness passed for a newcomer. The guess [went](every-start-may-be-a-restore.md) |
 | [533](bug-533-station-trusted-former-witnesses-first.md) | A station trusted former witnesses without asking its relays |
-| [534](bug-534-restored-nodes-looked-restarted.md) | Nodes that were restored from backups denied a reading, or forked the log |
+| [534](bug-534-restored-nodes-looked-restarted.md) | Nodes that were restored from backups denied a reading, or forked the log. The guess [went](every-start-may-be-a-restore.md) |
 | [535](bug-535-dam-forgot-its-datum.md) | A restarted dam forgot its datum |
-| [536](bug-536-converted-stages-were-off.md) | Converted flood stages were off |
-| [537](bug-537-waiting-table-outlived-its-datum.md) | A waiting newcomer's table outlived its datum |
+| [536](bug-536-converted-stages-were-off.md) | Converted flood stages were off. The conversion [went](stages-are-stated.md) |
+| [537](bug-537-waiting-table-outlived-its-datum.md) | A waiting newcomer's table outlived its datum. A table is now [part of its swap](a-table-is-part-of-its-swap.md) |
 | [560](bug-560-witnesses-stayed-overloaded.md) | After a cut of 15 s, busy witnesses stayed overloaded |
 | [561](bug-561-hung-reads-stopped-a-witness.md) | A few reads that hung stopped all of a witness's reaches |
 | [562](bug-562-names-without-a-name-server.md) | A node that started without a name server found no witness |
@@ -367,9 +403,9 @@ Each entry says what was fixed, and what is left.
 | [591](bug-591-lack-of-history-hidden.md) | Another warning hid that a witness lacks history |
 | [592](bug-592-move-without-a-working-quorum.md) | A witness was moved though the others were no working quorum |
 | [593](bug-593-identity-left-in-memory.md) | A leaver's identity stayed in its memory |
-| [594](bug-594-killed-command-left-steps.md) | A killed command's steps stayed live beside earlier orders |
+| [594](bug-594-killed-command-left-steps.md) | A killed command's steps stayed live beside earlier orders. The second process [went](an-expiry-for-each-step.md) |
 | [595](bug-595-restored-authority-and-unsent-orders.md) | A restored authority's orders did not kill unsent ones |
-| [596](bug-596-late-founding-witnesses.md) | Two founding witnesses that came late never voted |
+| [596](bug-596-late-founding-witnesses.md) | Two founding witnesses that came late never voted. The guess [went](every-start-may-be-a-restore.md) |
 | [597](bug-597-wrong-key-backed-up.md) | A wrong key was backed up as the authority |
 | [598](bug-598-down-left-processes.md) | `basin down` returned 0 and left processes running |
 | [599](bug-599-configure-over-the-old-program.md) | `dpkg --configure` recorded a version whose program did not run |
@@ -413,11 +449,11 @@ Each entry says what was fixed, and what is left.
 | [680](bug-680-slow-tests-rewrote-samples.md) | `scripts/slow-tests` ran the tools that rewrite frozen samples |
 | [681](bug-681-messages-without-a-sample.md) | Fifteen kinds of message had no frozen sample |
 | [682](bug-682-ordeal-mixed-expected-failure.md) | `ordeal-mixed` failed for a known issue, which could hide others |
-| [683](bug-683-a-slow-copy-passed-for-a-logger.md) | A recording that was copied slowly passed for a logger's file |
+| [683](bug-683-a-slow-copy-passed-for-a-logger.md) | A recording that was copied slowly passed for a logger's file. The guess at a logger [went](gauges-show-life.md) |
 | [684](bug-684-sdi12-noise-between-answers.md) | SDI-12 gave no level beside a prompt with digits or a clipped echo |
 | [685](bug-685-numbers-from-printf.md) | Two of C's spellings were misjudged |
 | [686](bug-686-safeguards-could-not-all-run.md) | `scripts/safeguards` stopped before it took any safeguard out |
-| [687](bug-687-later-tables-raised-a-stage.md) | Later tables raised a converted flood stage too far (partly open) |
+| [687](bug-687-later-tables-raised-a-stage.md) | Later tables raised a converted flood stage too far. The conversion [went](stages-are-stated.md) |
 | [700](bug-700-restarted-reach-kept-its-index.md) | A reach that started again went by a directory that was gone |
 | [701](bug-701-404-for-an-unopened-reach.md) | A server said 404 of a reach that it could not open |
 | [702](bug-702-restore-passed-over-a-damaged-charter.md) | `backup restore` said "Restored" without a reach whose charter was damaged |
@@ -433,13 +469,13 @@ Each entry says what was fixed, and what is left.
 | [885](bug-885-failure-taken-for-no-page.md) | Python's stream took a failed request for "no page" |
 | [a-stations-memory](a-stations-memory.md) | A station's memory |
 | [answers-that-stay-open](answers-that-stay-open.md) | Faults of relays and dams that stay open |
-| [gauges-that-give-no-sign](gauges-that-give-no-sign.md) | Gauges that give no sign of a fault |
+| [gauges-that-give-no-sign](gauges-that-give-no-sign.md) | Gauges that give no sign of a fault. Most must now [show life](gauges-show-life.md) |
 | [last-tests-and-arguments-checked](last-tests-and-arguments-checked.md) | The last tests and arguments, checked |
 | [leads-from-the-last-record](leads-from-the-last-record.md) | Leads that led to no change of the code |
-| [trials-on-stolen-keys](trials-on-stolen-keys.md) | Trials at the wrong answers that had only been reasoned about |
+| [trials-on-stolen-keys](trials-on-stolen-keys.md) | Trials at the wrong answers that had only been reasoned about. Many have since been [mended](what-is-left.md#what-was-mended-in-030) |
 | [waits-that-stay](waits-that-stay.md) | The waits that are left after a fault |
 | [what-is-left](what-is-left.md) | The wrong answers and losses that are left |
-| [720](bug-720-copied-files-left-epochs-unknown.md) | The fix of bug 534 left epochs `unknown` after a move |
+| [720](bug-720-copied-files-left-epochs-unknown.md) | The fix of bug 534 left epochs `unknown` after a move. The guess [went](every-start-may-be-a-restore.md) |
 | [721](bug-721-fleet-hid-the-way-out.md) | `fleet` did not name `basin vouch` |
 | [722](bug-722-shed-epochs-were-not-missed-in-time.md) | A shed epoch cost a busy witness more than a signed one |
 | [723](bug-723-two-fast-clocks-and-a-death.md) | An epoch stayed `unknown` beside two fast clocks and a witness that had just died |
@@ -447,22 +483,22 @@ Each entry says what was fixed, and what is left.
 | [725](bug-725-newcomers-without-a-pin.md) | A recovery's newcomers without the pinned key called themselves reinstalled |
 | [726](bug-726-parts-wiped-without-a-pin.md) | A witness without its mark and pinned key wiped its spare parts |
 | [727](bug-727-witness-stayed-postponed.md) | A witness that had shed an epoch went on holding back leaders' proposals |
-| [728](bug-728-restart-hid-a-restore.md) | One restart hid a restore from a witness |
-| [750](bug-750-new-dam-beside-old-stations.md) | An upgraded dam lost a reading at each change of roster, beside old stations |
+| [728](bug-728-restart-hid-a-restore.md) | One restart hid a restore from a witness. The guess [went](every-start-may-be-a-restore.md) |
+| [750](bug-750-new-dam-beside-old-stations.md) | An upgraded dam lost a reading at each change of roster, beside old stations. Its rule [went](the-stations-answer-a-challenge.md) |
 | [751](bug-751-upgraded-dam-refused-its-datum.md) | An upgraded dam refused its own datum |
 | [752](bug-752-stream-waited-for-a-first-page.md) | A Python stream from the start waited for the first page (partly open) |
-| [753](bug-753-converted-stages-hid-floods.md) | Converted flood stages could be too high with no liar (partly open) |
+| [753](bug-753-converted-stages-hid-floods.md) | Converted flood stages could be too high with no liar. The conversion [went](stages-are-stated.md) |
 | [754](bug-754-mistyped-datum-raised-no-alert.md) | A relay that started with a mistyped datum raised no alert, and was healthy |
 | [755](bug-755-dam-lost-https-by-its-clock.md) | A dam with a wrong clock lost its `https` sources (open) |
 | [756](bug-756-reports-took-one-relays-verdict.md) | `basin reports` listed a signed epoch as `missed` or `unknown` |
-| [757](bug-757-reports-lost-after-a-day.md) | Reports were lost if every relay was away for over a day (partly open) |
+| [757](bug-757-reports-lost-after-a-day.md) | Reports were lost if every relay was away for over a day. The deletion by age [went](receipts-for-reports.md) |
 | [758](bug-758-borrowed-alerts-misled.md) | A peer could end a warning in the public feed, or bring one back |
 | [759](bug-759-peers-earlier-warning-stood.md) | A peer's own warning outlasted the all clear |
 | [760](bug-760-one-witness-thinned-reports.md) | One witness could thin a paused or emptied relay's reports |
 | [761](bug-761-unlisted-reach-kept-doubting.md) | A reach that a reload took out of the residents' file kept its scale in doubt |
-| [762](bug-762-remounted-gauges-moved-a-stage.md) | Gauges that were remounted in turn moved a converted stage |
+| [762](bug-762-remounted-gauges-moved-a-stage.md) | Gauges that were remounted in turn moved a converted stage. The conversion [went](stages-are-stated.md) |
 | [780](bug-780-hung-read-held-up-other-reaches.md) | A read that hung on one reach's disk held up the others |
-| [781](bug-781-move-beside-another-step.md) | A witness moved beside a wrong clock or a cut link, while another step waited |
+| [781](bug-781-move-beside-another-step.md) | A witness moved beside a wrong clock or a cut link, while another step waited. The rest is [fixed](one-word-for-one-step.md) |
 | [782](bug-782-unhealthy-after-a-recovery.md) | After a recovery, new and restarted servers were unhealthy until the next page |
 | [783](bug-783-hung-reach-silenced-a-relay.md) | One reach's hung disk silenced a relay, or stopped its catching up |
 | [784](bug-784-late-cancel-returned-0.md) | A `cancel` that came too late still returned 0 |
@@ -474,13 +510,13 @@ Each entry says what was fixed, and what is left.
 | [811](bug-811-recovery-by-former-witnesses.md) | Former witnesses' keys made a recovery that undid their removal |
 | [812](bug-812-old-voucher-proved-a-false-bound.md) | An old voucher proved a false bound to a dam |
 | [813](bug-813-liars-starved-every-ceremony.md) | Liars kept every ceremony from starting |
-| [814](bug-814-emptied-witnesses-broke-the-order.md) | Emptied witnesses published readings out of order |
+| [814](bug-814-emptied-witnesses-broke-the-order.md) | Emptied witnesses published readings out of order. Its rule [went](epochs-close-in-order.md) |
 | [815](bug-815-a-stranger-hid-a-witness.md) | A stranger at one of a name's addresses hid the witness |
 | [840](bug-840-sigterm-unheard-on-a-hung-first-thread.md) | A node ignored SIGTERM while its first thread hung on a disk |
-| [841](bug-841-new-machine-heard-of-no-links.md) | A reach that started again within its process never heard of its links (open) |
+| [841](bug-841-new-machine-heard-of-no-links.md) | A reach that started again within its process never heard of its links. It is [fixed](warnings-are-typed.md) |
 | [842](bug-842-deleted-report-file-stopped-all-syncs.md) | One report file that was deleted by hand stopped all later syncs |
 | [843](bug-843-failed-listing-lost-all-vouchers.md) | A failed listing was taken for having no vouchers |
-| [860](bug-860-a-stalled-copy-passed-for-a-logger.md) | A slow copy that stalled passed for a logger's file |
+| [860](bug-860-a-stalled-copy-passed-for-a-logger.md) | A slow copy that stalled passed for a logger's file. The guess at a logger [went](gauges-show-life.md) |
 | [861](bug-861-sdi12-answers-outlived-a-measurement.md) | SDI-12 answers outlived the measurement that asked for them |
 | [862](bug-862-planned-newcomer-on-a-members-identity.md) | A newcomer that had not applied started on a member's identity |
 | [863](bug-863-backup-of-a-witness-that-fell-behind.md) | The backup of a witness that had fallen behind was called whole |
@@ -532,7 +568,7 @@ Each entry says what was fixed, and what is left.
 | [limiting-history](limiting-history.md) | Limiting history | Stands |
 | [runbooks-from-the-package](runbooks-from-the-package.md) | The runbooks, followed by somebody who did not write them | Stands |
 | [operators-slips](operators-slips.md) | What that trial changed in the product | Stands |
-| [calibration-tables](calibration-tables.md) | Calibration tables | Stands |
+| [calibration-tables](calibration-tables.md) | Calibration tables | Stands, but a newcomer's table is [part of its swap](a-table-is-part-of-its-swap.md) |
 | [evidence](evidence.md) | Reports travel ahead of their reading | Stands |
 | [the-python-client](the-python-client.md) | The Python client | Stands |
 | [drawing-the-river](drawing-the-river.md) | Drawing the basin as a river | Stands |
@@ -541,16 +577,16 @@ Each entry says what was fixed, and what is left.
 
 | Entry | About | Now |
 |---|---|---|
-| [a-witness-that-has-forgotten-abstains](a-witness-that-has-forgotten-abstains.md) | Lost disks, and the one question `may_vote` | Stands |
+| [a-witness-that-has-forgotten-abstains](a-witness-that-has-forgotten-abstains.md) | Lost disks, and the one question `may_vote` | The marks stand. Abstaining went for [epochs](epochs-close-in-order.md), and the log has [a new rule](every-start-may-be-a-restore.md) |
 | [jumped-clocks](jumped-clocks.md) | Clocks that have jumped do not vouch for each other | Stands |
-| [no-new-permit](no-new-permit.md) | No new permit while an old one is unsigned | Stands |
+| [no-new-permit](no-new-permit.md) | No new permit while an old one is unsigned | Stands, as part of [epochs-close-in-order](epochs-close-in-order.md) |
 | [orders-enacted-by-the-log](orders-enacted-by-the-log.md) | The authority proposes, and the log enacts | Stands |
-| [orders-at-the-desk](orders-at-the-desk.md) | A day's orders in three commands | Stands |
+| [orders-at-the-desk](orders-at-the-desk.md) | A day's orders in three commands | Stands, with [an expiry for each step](an-expiry-for-each-step.md) |
 | [recovering-a-reach](recovering-a-reach.md) | `basin recover`, and the attacks on its design | Stands |
 | [attacking-orders](attacking-orders.md) | What held, and four faults of a recovery beside a lying witness | Stands |
 | [asking-about-the-present](asking-about-the-present.md) | A server asks the witnesses about the present | Stands |
-| [dam-time-from-the-witnesses](dam-time-from-the-witnesses.md) | A dam takes its time from the witnesses | Stands |
-| [alerts-expire](alerts-expire.md) | Alerts expire and are renewed | Stands |
+| [dam-time-from-the-witnesses](dam-time-from-the-witnesses.md) | A dam takes its time from the witnesses | Stands, with [a challenge](the-stations-answer-a-challenge.md) |
+| [alerts-expire](alerts-expire.md) | Alerts expire and are renewed | Stands, with [more references](warnings-from-the-bracket.md) |
 | [scoring-by-medians](scoring-by-medians.md) | Medians of differences, and `not judged` | Stands |
 | [gauge-values](gauge-values.md) | Values that cannot be levels | Stands |
 | [frozen-encodings](frozen-encodings.md) | Golden bytes, and refusing what does not decode | Stands |
@@ -590,7 +626,7 @@ Each entry says what was fixed, and what is left.
 | [lags-and-liars](lags-and-liars.md) | A lag must follow a law, and the worst pair is allowed for | Stands |
 | [late-gauge-answers](late-gauge-answers.md) | After a serial gauge's timeout, an epoch is let pass | Stands |
 | [synthetic-traces](synthetic-traces.md) | Synthetic traces have dead sensors only on request | Stands |
-| [dam-acceptance](dam-acceptance.md) | A dam believes a signature and its own clock | Stands |
+| [dam-acceptance](dam-acceptance.md) | A dam believes a signature and its own clock | Replaced: a dam also needs [the reports](dams-act-on-the-bracket.md) and [the witnesses' time](dam-time-from-the-witnesses.md) |
 | [dam-modbus-server](dam-modbus-server.md) | The dam frames its own Modbus answers | Stands |
 | [residents-page](residents-page.md) | The page checks every number that it shows | Stands |
 | [crowds](crowds.md) | HTTP is paced, and shared out by origin | Stands; the figures are the first design's |

@@ -40,4 +40,4 @@ A tester's own 30,000 trials lost one fault of 20,655. Its pairs of glitches fla
 
 **Cost.** A gauge that is wrong for one minute in five, and right otherwise, is no longer flagged. A fault that began in a span's last minute may be flagged a page later. No format changes.
 
-A tester of the fix found that pages go on in a rolling upgrade, and that [known issue 171](../docs/guarantees.md#limits) is slightly wider: 45 of 7,207 bad gauges that mix long holes with held glitches are newly missed.
+A tester of the fix found that pages go on in a rolling upgrade, and that [known issue 171](../docs/known-issues.md) is slightly wider: 45 of 7,207 bad gauges that mix long holes with held glitches are newly missed.

@@ -36,7 +36,7 @@ In that last case the choice is between a stop and a false `missed`. We chose th
 
 ## What we tried and took back
 
-- **Stations refuse to sign an undecided epoch.** A permit exists there only beyond the fault bound, and a client may hold its reading. Two tests then lost a reading that is signed again today. Keeping saved data comes before order, so a permit that turns up is still signed.
+- **Stations refuse to sign an undecided epoch.** A permit exists there only beyond the fault bound, and a client may hold its reading. Two tests then lost a reading that would otherwise be signed again. Keeping saved data comes before order, so a permit that turns up is still signed.
 - **A restarted witness closes an epoch only once 16 stations have answered it.** Stations that sign and ignore greetings then stopped the reach. The wait protected nothing within the bound.
 - **A leader proposes `undecided` after any round that failed.** After a network fault it then closed everything twice, and 280 open epochs took over 30 s. Now a witness that cannot swear tells the leader, which also saves the failed round.
 - **The pages' wait covers only the gaps at its start.** The epochs just after a restart then needed a second wait. It now begins with the first signed epoch.

@@ -2,7 +2,7 @@
 
 [An earlier entry](wrong-answers-that-stay.md) weighed these remedies without building them. Each rule below was built behind a switch, with the wire format unchanged, and run against the tests that are named.
 Three other trials worked, and are bugs [810](bug-810-recovery-signed-a-second-page.md), [811](bug-811-recovery-by-former-witnesses.md) and [812](bug-812-old-voucher-proved-a-false-bound.md). The earlier entry had said that 810 and 812 need a new message, which was wrong.
-[The index](what-is-left.md) has the test of each case. The witnesses are A, B, C and D.
+[The known issues](../docs/known-issues.md) name the test of each case that is still open. The witnesses are A, B, C and D.
 
 ## A reinstalled founder votes as a late one
 

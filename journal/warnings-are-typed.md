@@ -13,7 +13,7 @@ One match is left. A node reads the wire versions of the next or the former prog
 ## The margin
 
 A reach of under seven stations cannot have a margin of 3, so it was always at risk. Its safe margin is now the margin that it has when it is whole.
-One less than that would let it restart a station without an alert. But a reach of three would then be safe with nothing to spare, and a reach of seven would lose the contract's 3.
+One less than that would let it restart a station without an alert. But a reach of three would then be safe with nothing to spare, and a reach of seven would lose the documented margin of 3.
 
 ## Relays
 

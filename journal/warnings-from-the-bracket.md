@@ -19,7 +19,7 @@ The browser cannot check a bracket without the roster and 15 signatures for each
 An all clear stood for 90 minutes beside the next flood's warning, and a consumer that missed one `Update` kept the warning before it. Each message now references the unexpired ones that it makes untrue.
 A message's name is a hash of its text, so one flood's names now depend on the flood before. A relay that starts therefore derives its messages from the last calm stretch of 90 minutes, and not from the last calm reading.
 
-The exchange of feed entries between relays stays, though each reach now has its own feed. Without it, a consumer that polls only the whole feed would lose floods that it gets today.
+The exchange of feed entries between relays stays, though each reach now has its own feed. Without it, a consumer that polls only the whole feed would lose floods that it got before.
 
 ## The trend
 

@@ -1,79 +1,77 @@
 # The wrong answers and losses that are left
 
-One row for each open case in which Basin can answer wrongly or lose data. The README's known issues also have those that only cost time.
+This page has one row for each case that is bold in [the known issues](../docs/known-issues.md), in the same order. That page names the tests, and also has the cases that only cost time.
 
-**Forced** means that the entry shows two runs that look alike and demand different actions. **Wire** means that a fix is possible in a new wire format. **Choice** means that a fix is possible now, at a price that the entry names.
-Each test is expected to fail, and its name begins with `known_issue_` and the words given.
+**Forced** means that two runs look alike to the honest and demand different actions. **Choice** means that a fix is possible, at a price that was not paid.
+The older entries that are linked here argue with four witnesses. With five, most of their cases take one faulty witness more.
 
-## Range and order
+## Within the fault limits
 
-| Case | What it takes | Why it stays | Test |
-|---|---|---|---|
-| A level is off by up to the tolerance | 14 liars, and two honest stations dead or 4 s late | Forced: [case 1](limits-checked.md), [bug 296](bug-296-two-slow-radios.md) | `lies_that_outnumber`, `two_radios` |
-| By up to 100 mm | The same, 2 to 4 s late | Choice: [bug 296](bug-296-two-slow-radios.md) | `small_lies` |
-| Flagged gauges help lies | 23 faults | Forced: [bug 500](bug-500-flagged-gauges-let-liars-block.md) | `flagged_gauges` |
-| Signed with under 16 honest stations | Over 14 lying or out | Forced: [trial](trials-on-stolen-keys.md#liars-make-up-the-16-who-sign) | `an_epoch_is_missed_if_liars` |
-| Three witnesses move a level | Three liars, and eight lying stations | Choice: [trial](trials-on-the-agreement.md) | `three_lying_witnesses` |
-| Out of order | An epoch cannot be settled while five later ones can | Forced beside two silent stations, otherwise wire: [trial](trials-on-the-agreement.md), [case 9](limits-checked.md) | `an_epoch_that_is_settled_a_minute_late` |
-| The same | Three witnesses lose their prevotes, and the fourth is away | Choice: [trial](trials-on-stolen-keys.md#witnesses-lose-a-prevote-and-publish-out-of-order) | `witnesses_that_crash_before` |
-| The same | A quorum of former witnesses' keys, and an epoch 15 s late | Forced: [trial](trials-on-stolen-keys.md#former-witnesses-keys-put-a-late-epoch-out-of-order) | `a_rival_of_retired_witnesses` |
+| Case | Why it stays |
+|---|---|
+| A gauge with the wrong byte order reports a wrong level | Choice. The swapped value is a level too, and a rule on the values' steps would also drop a sound gauge at a surge: [argument](gauges-that-give-no-sign.md) |
+| A gauge that froze while its station was off reports an old level. So does a dead logger's file that is configured as a `trace` | The first is a choice: to wait for a first change would show no level to somebody who wires a gauge on calm water. The second is forced, since a recording must replay: [decision](gauges-show-life.md) |
+| The scorecard misses a drift, or flags a sound gauge | Forced while the lags are unknown: [case 13](limits-checked.md). The one flag in 320 trials is not forced, and [the rules that were tried](scoring-by-medians.md) did not end it |
+| A dam that was paused with all its clocks shows an old level | Choice. It looks like a dam whose sources are silent for a second. To ask the witnesses at each poll would blind it whenever none answers: [argument](wrong-answers-that-stay.md) |
+| A message stands until it expires, after its consumer has changed relays | A relay cannot reference a message that it has never heard of: [trial](testing-swaps-stages-and-datums.md), [bug 759](bug-759-peers-earlier-warning-stood.md) |
 
-## Several faulty witnesses, and stolen keys
+## Stations
 
-| Case | What it takes | Why it stays | Test |
-|---|---|---|---|
-| Two readings | Two lying witnesses, lying stations, and a cut or stall | Forced: [case 3](limits-checked.md), [trial](trials-on-the-agreement.md) | `two_of_four_witnesses_get_no_second`, `a_stall_of_the_only_honest` |
-| A false `missed`, a fork, or a false page | Two witnesses that lie or are put back | Forced beside liars, otherwise a choice: [case 6](limits-checked.md), [bug 720](bug-720-copied-files-left-epochs-unknown.md) | `two_of_four_witnesses_deny`, `snapshots_of`, `two_witnesses_that_are_put_back`, `pages_go_on` |
-| A founder votes though it has forgotten | A reinstall without its pinned key, in the first six minutes | Part forced, part wire: [trial](trials-on-stolen-keys.md#a-reinstalled-founder-votes-as-a-late-one) | `a_founder_that_is_reinstalled` |
-| Two keys | Two lying witnesses and a cut, at the founding | Wire: [trial](trials-on-stolen-keys.md#two-keys-at-a-founding) | `two_of_four_witnesses_give_a_new_reach` |
-| A station gives a second share | Three keys of witnesses that it knows, and no relay | Forced: [case 4](limits-checked.md) | `former_witnesses_get_no_share` |
-| A dam takes an old level at its start | Two former witnesses' keys, and no honest source | Choice, or wire: [trial](trials-on-stolen-keys.md#a-dam-starts-and-hears-only-a-thief-of-two-former-witnesses-keys) | `a_dam_that_has_only_ever_heard` |
-| A running dam does | Three lying witnesses | Choice, or wire: [trial](trials-on-stolen-keys.md#three-witnesses-slow-a-running-dams-time) | `three_witnesses_that_slow` |
-| A false bound | 15 keys of an old roster, and under two honest witnesses' answers | Choice at a dam, wire for a file: [argument](trials-on-stolen-keys.md#what-the-three-fixes-leave) | `an_old_voucher` |
-| Made-up shares, which never sign | Three lying witnesses | Choice: [trial](trials-on-stolen-keys.md#three-lying-witnesses-make-up-shares) | `lying_witnesses_cannot_make_up` |
+| Case | Why it stays |
+|---|---|
+| The signed level is off by up to the tolerance | Forced beside dead stations, since either camp may be the liars: [case 1](limits-checked.md), [bug 500](bug-500-flagged-gauges-let-liars-block.md). The 100 mm after shorter delays is a choice against late epochs: [bug 296](bug-296-two-slow-radios.md). Dams [go by the bracket](dams-act-on-the-bracket.md) |
+| An epoch is signed with under 16 honest stations | Forced, because liars who behave cannot be told from honest stations: [trial](trials-on-stolen-keys.md#liars-make-up-the-16-who-sign) |
+| A cut-off station's reports are lost | Forced if its disk is lost, since no other copy can exist. The limit of 45 days is a choice that bounds its disk, and a leaver's record is not collected: [decision](a-cut-off-stations-record.md) |
 
-## Recovery, and the operator's word
+## Witnesses
 
-| Case | What it takes | Why it stays | Test |
-|---|---|---|---|
-| A forged branch is picked | Three witnesses' keys, since the last erasure that all confirmed | Choice, or wire in part: [trial](trials-on-stolen-keys.md#a-forged-branch-in-a-recoverys-evidence), [an option not built](trials-on-stolen-keys.md#since-a-second-reading) | `a_forged_branch` |
-| A false recovery | A replaced key and two witnesses' keys, at a node that missed both changes | Forced: [argument](trials-on-stolen-keys.md#what-the-three-fixes-leave) | `a_stolen_key` |
-| Two pages | No holder of the first one's record answers the survey | Forced: [argument](trials-on-stolen-keys.md#what-the-three-fixes-leave) | `a_recovery_signs_no_second_page` |
-| An old secret stays | A fork that is never recovered | Choice: [trial](trials-on-stolen-keys.md#a-fork-that-is-never-recovered-keeps-an-old-secret) | `an_erasure_reaches_a_dead_branch` |
-| Two readings, or erased shares | Two witnesses that are called lost still run, and a third lies | Forced: [case 11](limits-checked.md) | `witnesses_that_are_called_lost` |
-| The key is stolen | 14 liars, and two disks that were wrongly called guarded | Forced: [case 11](limits-checked.md) | `two_disks` |
-| Old shares stay, or the key is lost | One silent station, or an honest one in `without` beside 14 liars | Wire, with verifiable encryption: [bug 44](bug-44-old-shares-stay.md) | `old_shares_are_erased`, `the_key_outlives_a_retirement` |
-| An eviction is undone | A recovery from a fork | No fix was tried. The signer is shown it, and can order it again | `a_recovery_keeps_the_evictions` |
-| `/healthz` is 200 without history | An emptied witness that may copy nothing | Choice: [argument](monitors-left-as-they-are.md) | `an_emptied_witness_that_copies_nothing` |
-| `fleet` calls a spoiler `ok` | A station withholds its shares | [Bug 600](bug-600-spoiler-shown-as-ok.md) | `a_station_that_withholds` |
-| A dead command's steps stay live | Its machine dies beside earlier orders | Wire: [bug 594](bug-594-killed-command-left-steps.md) | `a_step_beside_earlier_orders` |
-| Half a list of swaps stands | A station dies after the first | Forced: [bug 602](bug-602-list-of-swaps-half-done.md) | `a_list_of_swaps` |
+| Case | Why it stays |
+|---|---|
+| Three witnesses cause a false `missed`, readings out of order, or a fork | Forced beside liars, since two quorums then share no honest witness: [five witnesses](five-witnesses.md), [restores](every-start-may-be-a-restore.md). The false `missed` after restores alone is a choice: the rule that ends it would leave [every blackout undecided](epochs-close-in-order.md#what-we-tried-and-took-back) |
+| Two readings are signed | Forced, because each side of a cut looks like a healthy reach with one dead witness: [case 3](limits-checked.md), [five witnesses](five-witnesses.md) |
+| Lying witnesses move the signed level by up to the tolerance | Choice. A station cannot tell a report that was left out from one that was never sent: [trial](trials-on-the-agreement.md). Dams go by the bracket |
+| Every witness lies, and stations get shares that never sign | Choice. Stations take the word of all witnesses, which saves each 9 KB in every sharing. The older sharing still signs: [decision](signed-foundings-and-commitments.md#made-up-shares) |
+| Reports are lost while every relay is away | Forced once the witnesses' disks are full or lost, since nothing else deletes them: [decision](receipts-for-reports.md) |
 
-## Disks, memory and clocks
+## Keys
 
-| Case | What it takes | Why it stays | Test |
-|---|---|---|---|
-| The key or a share is lost | The whole disks of two witnesses, and of 15 stations or that one | Forced for 16 stations, wire for 15: [case 8](limits-checked.md) | `the_key_outlives_the_disks`, `a_share` |
-| A saved reading is `unknown` | All who hold it are away | Forced: no node that is up has it, or can sign it | `a_saved_reading` |
-| The same, and pages wait | Every station and witness has lost it | Forced, unless a relay has it: [argument](waits-that-stay.md) | `readings_that_every_node` |
-| The same | Thousands of old epochs are asked of a metered station | Choice: [bug 117](bug-117-one-wanted-epoch.md) | `a_metered_station` |
-| A nonce signs twice | A copy of a station's memory is resumed | Wire, with another way of signing: [bug 62](bug-62-resumed-copies.md), [case 7](limits-checked.md) | `a_copy_of_a_stations_memory` |
-| The future is signed or missed | Most clocks start ahead, or drift together | Forced: [case 10](limits-checked.md) | `clocks_that_all_start_ahead`, `witnesses_that_drift` |
-| An honest station is convicted | Two witnesses bear out its fast clock, and it loses its mark | Choice: [bug 23](bug-23-false-verdicts.md) | `a_station_that_loses_its_mark` |
-| A dam shows an old level | A pause that stops all its clocks | Forced: [argument](wrong-answers-that-stay.md) | `a_dam_that_was_paused` |
+| Case | Why it stays |
+|---|---|
+| The key is lost with its shares, and with their parts or the authority's key | Forced. Whatever the survivors can rebuild, a thief of the same things can: [case 8](limits-checked.md), [rebuilding](rebuilding-a-reach.md) |
+| `retire` loses the key | Choice. Dealings that anybody can check would need no word from a silent station, but they take a new ceremony: [case 11](limits-checked.md), [bug 44](bug-44-old-shares-stay.md) |
+| Liars get the key from leavers' or lost disks | Forced, because no message can show that a disk is locked away or destroyed: [case 11](limits-checked.md), [odd reaches](leavers-of-an-odd-reach.md) |
+| The authority's key and three witnesses' disks give the key | Choice. It is the price of a reach that outlives its stations: [decision](rebuilding-a-reach.md) |
+| One nonce signs twice | Choice. Each cure adds a round trip to every attempt to sign: [decision](nonces-and-copies.md) |
+| A gauge's command reads the station's share | The command runs as the station's user. No confinement was built |
+| Former witnesses' keys mislead a station | Forced while the station reaches no relay, since the thief shows it what a blackout would: [case 4](limits-checked.md), [the stop](epochs-close-in-order.md#the-four-traps) |
+| A level passes for up to four periods and 2 s younger | Choice. The stations sign only an epoch, and their answer needs time to come: [decision](the-stations-answer-a-challenge.md#what-is-left) |
+| A running dam's sources hide a swap | Choice. A challenge each minute would use up the ration that a start needs: [decision](the-stations-answer-a-challenge.md#the-ration). To count missed swaps faster would blind a dam that loses its witnesses: [decision](dams-act-on-the-bracket.md#what-the-first-design-missed) |
+| A starting dam gets a false answer to its challenge | Forced. Those stations and the liars are as many as a true answer takes, and the dam has no other word for the present: [decision](the-stations-answer-a-challenge.md) |
 
-## Gauges, relays and alerts
+## Recovery and clocks
 
-| Case | What it takes | Why it stays | Test |
-|---|---|---|---|
-| An old or garbled level is reported | A gauge or logger that gives no sign of its fault | [Argument](gauges-that-give-no-sign.md) | `a_frozen_gauge`, `a_logger_that_died`, `a_wrong_byte_order` |
-| A drift is not flagged, or a sound gauge is | A flash flood, or a crest that fades | Forced: [case 13](limits-checked.md) | `a_drift_that_makes_up`, `a_gauge_at_which` |
-| Converted flood stages are off | Gauges that did not count at a calibration | [Bug 753](bug-753-converted-stages-hid-floods.md) | `converted_stages_follow`, `dead_gauges_move_no_stage` |
-| Reports are lost | Every relay is away for 30 days. One day is enough on full disks, or after any client's false receipt | [Bug 757](bug-757-reports-lost-after-a-day.md) | |
-| The public feed lacks a flood | Each relay lacks a reach, and they are cut apart | [Bug 630](bug-630-feed-lacked-a-reach.md), [argument](answers-that-stay-open.md) | `the_public_feed_has_both` |
-| Renewals or streams run ahead | Fast clocks at all who answer | Forced: [bug 632](bug-632-fast-clock-without-a-quorum.md), [case 10](limits-checked.md) | `one_honest_server`, `three_fast_clocks` |
-| A dam takes a new datum | It has never seen a roster, and its source lies | [Bug 751](bug-751-upgraded-dam-refused-its-datum.md) | `a_dam_that_has_never_seen` |
-| A peer's warning outlasts its stage | That peer wrote it by itself | [Bug 759](bug-759-peers-earlier-warning-stood.md) | `a_peers_own_warning` |
-| An old level is reported | A logger writes milliseconds for seconds | Not tried: [argument](gauges-that-give-no-sign.md) | `a_logger_that_writes` |
-| A warning is repeated | A relay without peers lacks an epoch | Forced: [bug 633](bug-633-warning-repeated-after-a-gap.md) | `an_epoch_that_is_lacking` |
-| A warning outlasts its flood | A relay is cut off from everybody | Forced: [case 12](limits-checked.md) | None, since neither action is right |
+| Case | Why it stays |
+|---|---|
+| Witnesses that are called lost get a second reading, or erase the shares | Forced, because no message can show that a silent machine is destroyed: [case 11](limits-checked.md) |
+| A node takes a false recovery | Forced. The thief has every key that this node knows to be needed: [argument](trials-on-stolen-keys.md#what-the-three-fixes-leave) |
+| Future epochs are signed or missed | Forced, because clocks that all start ahead look like a blackout: [case 10](limits-checked.md) |
+| An honest station is flagged `equivocating` | Choice. A station without its mark would have to sit out two epochs, which can cost a reading, and a snapshot cannot be told from a restart: [bug 23](bug-23-false-verdicts.md) |
+
+## What was mended in 0.3.0
+
+| Case | What mended it |
+|---|---|
+| A gate acted on a signed level that liars had moved, or on a false bound from an old voucher | [Dams act on the bracket](dams-act-on-the-bracket.md) |
+| A dam took an old level or a new datum from former or lying witnesses | [The stations answer a challenge](the-stations-answer-a-challenge.md) |
+| Two witnesses got two readings, a false `missed` or a fork | [Five witnesses](five-witnesses.md) |
+| Readings came out of order, and a reading that every node had lost stopped the pages | [Epochs close in order](epochs-close-in-order.md) |
+| Restored witnesses forked the log, and a reinstalled founder voted as a new one | [Every start may be a restore](every-start-may-be-a-restore.md) |
+| A founding had two keys, and three witnesses made up shares | [Founders and dealers sign](signed-foundings-and-commitments.md) |
+| The key was lost with 15 stations | [Rebuilding](rebuilding-a-reach.md) |
+| The signer picked a forged branch, and a recovery undid an eviction | The operator names the branch, and evictions are repeated ([O12](../docs/protocol.md#o-orders)) |
+| A dead command's steps stayed live | [An expiry for each step](an-expiry-for-each-step.md) |
+| A frozen gauge or a dead logger gave an old level | [Gauges show life](gauges-show-life.md) |
+| Converted flood stages were off | [Stages are stated](stages-are-stated.md) |
+| The public feed lacked a flood without saying so, and a peer's warning outlasted its stage | [A feed for each reach, and messages that name all they end](warnings-from-the-bracket.md) |
+| Reports were deleted after 30 days, or on any client's word | [Receipts](receipts-for-reports.md) |
+| A metered station called saved readings `unknown`, and an emptied witness that copied nothing was healthy | The station answers 503 with `Retry-After`, and a witness refuses that setting |
