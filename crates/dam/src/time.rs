@@ -3,10 +3,10 @@
 //! A reading proves that a time has come, never that it has not passed, and freshness needs the
 //! second. A witness that signs the dam's nonce has read its clock after the nonce left. So that
 //! clock, plus all the time since the nonce left, is an upper *bound*. A source can loosen a bound by
-//! delay, and cannot lower it. Of four witnesses, the dam goes by the second lowest bound: one liar
-//! cannot lower that, and two honest answers keep it tight.
+//! delay, and cannot lower it. Of five witnesses, the dam goes by the third lowest bound: two liars
+//! cannot lower that, and three honest answers keep it tight.
 //!
-//! Two liars can lower it. So the dam also keeps a *floor*: the tick of a reading that it has accepted, or of the
+//! Three liars can lower it. So the dam also keeps a *floor*: the tick of a reading that it has accepted, or of the
 //! epoch in which its `challenge` was answered, plus the time that its own clock has counted since. No witness can
 //! lower that: only another answer does.
 

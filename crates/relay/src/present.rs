@@ -72,7 +72,7 @@ async fn keep_asking(
     }
 }
 
-/// Alerts must be dated though no quorum tells the time. Of two witnesses or peers one is honest, so it is
+/// Alerts must be dated though no quorum tells the time. Of three witnesses or peers one is honest, so it is
 /// no later than the latest `Date` of their answers. Returns once a quorum has told it.
 pub async fn limit_the_time(reach: Arc<Reach>, peers: Vec<String>) {
     let (archive, path) = (&reach.archive, reach.path("key.pem"));

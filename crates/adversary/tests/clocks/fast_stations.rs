@@ -66,7 +66,7 @@ fn is_early(world: &World, after_ms: &[i64], ahead_ms: i64) -> bool {
     earliest_ms < -(world.delta_ms() as i64)
 }
 
-/// A limit (docs/guarantees.md#limits): only the stations' proof, in every epoch, would outlast a second
+/// A known issue (docs/known-issues.md): only the stations' proof, in every epoch, would outlast a second
 /// faulty witness.
 #[test]
 #[should_panic(expected = "it reports early")]
@@ -92,7 +92,7 @@ fn t3_lying_stations_cannot_show_a_fast_clock_that_its_epoch_has_begun() {
     assert_punctual(&world, &after_ms, 1);
 }
 
-/// A limit (docs/guarantees.md#limits): of an odd number, the liars and the station itself are as many as
+/// A known issue (docs/known-issues.md): of an odd number, the liars and the station itself are as many as
 /// the honest.
 #[test]
 #[should_panic(expected = "it reports early")]

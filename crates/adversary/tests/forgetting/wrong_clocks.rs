@@ -305,7 +305,7 @@ fn lock_a_record_a_year_ahead(settled: u64) -> World {
     world
 }
 
-/// A limit (docs/guarantees.md#limits): no round can cite that lock until its time has come, so the log
+/// A known issue (docs/known-issues.md): no round can cite that lock until its time has come, so the log
 /// waits for `basin recover`.
 #[test]
 #[should_panic(expected = "pages wait for a recovery")]

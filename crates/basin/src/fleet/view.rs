@@ -1,7 +1,7 @@
 //! One reach's health, from its witnesses' reports.
 //!
-//! Every figure is [`Jury::verdict`]: of four witnesses' values, the second worst. So a fault shows
-//! only if an honest witness sees it, and no one witness can hide a fault that the others see.
+//! Every figure is [`Jury::verdict`]: of five witnesses' values, the third worst. So a fault shows
+//! only if an honest witness sees it, and no two witnesses can hide a fault that the others see.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

@@ -1,7 +1,7 @@
 //! The stations' own proof that an epoch has begun (T3).
 //!
-//! A station reports only if two witnesses bear its clock out. The one honest witness cannot do that
-//! alone, so three liars could pick the honest reports to leave out. But a station that is held signs
+//! A station reports only if three of five witnesses bear its clock out. One honest witness cannot do that
+//! alone, so lying ones could pick the honest reports to leave out. But a station that is held signs
 //! that its clock shows the tick, and a witness shows it a quorum of such words and reports.
 //!
 //! **Why that is never early.** Of an even number of stations, a quorum has an honest one besides the one
