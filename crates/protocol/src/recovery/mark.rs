@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::lock_rounds::{ANY_ROUND, LockRounds, Run};
 use super::{HeldLocks, Standing};
-use crate::consensus::{Round, Span};
+use crate::consensus::{FIRST_ROUND, Round, Span};
 use crate::machine::{Action, Label, Role, Setup};
 use crate::statement::{decode, encode, load};
 
@@ -176,9 +176,11 @@ impl OldMark {
             };
         }
         let mut mark = Mark { saves, slots_before: reached.1, slot_round, ..Mark::default() };
-        epochs
-            .into_iter()
-            .for_each(|(span, round)| mark.epochs.add(Run { round, ..Run::any(span) }));
+        for (span, round) in epochs {
+            // It does not say whether a lock was on `missed`. After round 0 that may have replaced a level.
+            let round = if round == FIRST_ROUND { round } else { ANY_ROUND };
+            mark.epochs.add(Run { round, ..Run::any(span) });
+        }
         // Where the mark has no round, a disk that was never lost holds the newest lock.
         for span in epoch_locks.iter().map(|lock| lock.span) {
             if span.first == span.last && span.first >= forgotten.0 {
