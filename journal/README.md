@@ -38,8 +38,10 @@ These entries record the trials of those decisions.
 | [trials-on-five-witnesses](trials-on-five-witnesses.md) | Tries at a second reading, a false `missed`, a fork and a wrong order |
 | [gates-in-a-flood](gates-in-a-flood.md) | What dams and relays said in a recorded flood beside 14 liars |
 | [testing-swaps-stages-and-datums](testing-swaps-stages-and-datums.md) | Calibrated swaps, flood stages and signs of life, on real processes |
+| [testing-the-challenge](testing-the-challenge.md) | A dam's start under faults and crowds, and `fleet` |
 | [testing-rebuilds](testing-rebuilds.md) | The runbook for a rebuild, on real processes |
 | [upgrading-to-format-12](upgrading-to-format-12.md) | The upgrade from 0.2.0, in a flood |
+| [where-the-changes-met](where-the-changes-met.md) | The faults that showed only when all the changes ran together |
 
 ## Bugs
 

@@ -14,6 +14,7 @@ The older entries that are linked here argue with four witnesses. With five, mos
 | The scorecard misses a drift, or flags a sound gauge | Forced while the lags are unknown: [case 13](limits-checked.md). The one flag in 320 trials is not forced, and [the rules that were tried](scoring-by-medians.md) did not end it |
 | A dam that was paused with all its clocks shows an old level | Choice. It looks like a dam whose sources are silent for a second. To ask the witnesses at each poll would blind it whenever none answers: [argument](wrong-answers-that-stay.md) |
 | A message stands until it expires, after its consumer has changed relays | A relay cannot reference a message that it has never heard of: [trial](testing-swaps-stages-and-datums.md), [bug 759](bug-759-peers-earlier-warning-stood.md) |
+| A relay that lacks an epoch's reports warns by the signed level | Choice. A relay that never gets reports must still warn: [trial](testing-swaps-stages-and-datums.md) |
 
 ## Stations
 
@@ -31,6 +32,7 @@ The older entries that are linked here argue with four witnesses. With five, mos
 | Two readings are signed | Forced, because each side of a cut looks like a healthy reach with one dead witness: [case 3](limits-checked.md), [five witnesses](five-witnesses.md) |
 | Lying witnesses move the signed level by up to the tolerance | Choice. A station cannot tell a report that was left out from one that was never sent: [trial](trials-on-the-agreement.md). Dams go by the bracket |
 | Every witness lies, and stations get shares that never sign | Choice. Stations take the word of all witnesses, which saves each 9 KB in every sharing. The older sharing still signs: [decision](signed-foundings-and-commitments.md#made-up-shares) |
+| A false key is pinned for a relay, and reports are deleted | Choice. Keys in the configuration would add a step at every witness for each relay, and keys in the roster would need the offline key: [decision](receipts-for-reports.md) |
 | Reports are lost while every relay is away | Forced once the witnesses' disks are full or lost, since nothing else deletes them: [decision](receipts-for-reports.md) |
 
 ## Keys
