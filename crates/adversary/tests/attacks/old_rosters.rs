@@ -57,8 +57,8 @@ fn known_issue_a_rival_of_retired_witnesses_that_a_station_has_saved_stops_no_re
             |it: &World| it.node(RETURNING).disk.values.keys().any(|it| it.0 == "roster-4");
         assert!(!knows_the_rosters || world.run_until(4000, has_all));
         show_a_retired_rival(&mut world, epoch);
-        let last = world.run_epochs(8).end - 1;
-        has_gone_on &= world.level_mm(last).is_some();
+        world.run_to_ms(tick_ms(&world, epoch + 44));
+        has_gone_on &= world.latencies(epoch + 3..epoch + 44).missed == 0;
         world.run_recovery(&[]);
         let resumed = world.run_epochs(8).end;
         assert_on_time(&mut world, resumed..resumed + 4);

@@ -26,8 +26,8 @@ pub fn write_a_mark_without_rounds(world: &mut World, id: NodeId) {
 }
 
 /// The last witness is down. The others lock a level and hear no precommit. The first then restarts on
-/// what `upgrade` leaves it. Returns whether it votes for that level again.
-fn votes_after(upgrade: impl FnOnce(&mut World, Epoch)) -> bool {
+/// what `upgrade` leaves it. Returns that level's epoch, and the last that has ended.
+fn restart_after(upgrade: impl FnOnce(&mut World, Epoch)) -> (World, Epoch, Epoch) {
     let mut world = World::signing(Plan::of(5, 4));
     world.crash(8);
     let epoch = world.run_epochs(2).end;
@@ -38,6 +38,12 @@ fn votes_after(upgrade: impl FnOnce(&mut World, Epoch)) -> bool {
     upgrade(&mut world, epoch);
     world.start(FIRST);
     let last = world.run_epochs(8).end - 1;
+    (world, epoch, last)
+}
+
+/// Whether it votes for that level again.
+fn votes_after(upgrade: impl FnOnce(&mut World, Epoch)) -> bool {
+    let (mut world, epoch, last) = restart_after(upgrade);
     let votes = world.level_mm(epoch).is_some();
     assert_eq!(world.warns(FIRST, "has forgotten its votes on epoch"), !votes);
     assert_eq!(world.level_mm(last).is_some(), votes, "later levels wait for it");
@@ -45,6 +51,14 @@ fn votes_after(upgrade: impl FnOnce(&mut World, Epoch)) -> bool {
     let last = world.run_epochs(4).end - 1;
     assert!([epoch, last].iter().all(|it| world.level_mm(*it).is_some()));
     votes
+}
+
+/// Leaves an empty disk, and a mark of format 5 that names a lock of this round.
+fn lose_a_lock_of(round: u64) -> impl FnOnce(&mut World, Epoch) {
+    move |world, epoch| {
+        write(world, FIRST, encode(&(extents(world), 0_u64, vec![(Span::one(epoch), round)])));
+        world.node_mut(FIRST).disk = Disk::default();
+    }
 }
 
 #[test]
@@ -57,14 +71,18 @@ fn c5_a_mark_without_rounds_still_says_how_far_the_locks_had_reached() {
 }
 
 #[test]
-fn c5_a_mark_of_format_5_still_says_whether_the_round_of_a_lost_lock_is_known() {
-    let votes = [0_u64, u64::MAX].map(|round| {
-        votes_after(|world, epoch| {
-            write(world, FIRST, encode(&(extents(world), 0_u64, vec![(Span::one(epoch), round)])));
-            world.node_mut(FIRST).disk = Disk::default();
-        })
-    });
-    assert_eq!(votes, [true, false]);
+fn c5_a_mark_of_format_5_still_says_which_lock_makes_up_for_a_lost_one() {
+    let votes = [0, 1, u64::MAX].map(|round| votes_after(lose_a_lock_of(round)));
+    assert_eq!(votes, [true, false, false]);
+}
+
+/// It may have helped the dead witness and a liar to settle `missed`, so the epoch stays open.
+#[test]
+#[should_panic(expected = "readings wait too")]
+fn known_issue_a_lost_lock_of_an_unknown_round_holds_up_no_later_level() {
+    let (world, _, last) = restart_after(lose_a_lock_of(u64::MAX));
+    assert!(world.warns(FIRST, "has forgotten its votes on epoch"), "the operator is not told");
+    assert!(world.level_mm(last).is_some(), "readings wait too");
 }
 
 #[test]

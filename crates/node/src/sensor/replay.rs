@@ -272,6 +272,14 @@ mod tests {
         assert_eq!(reports(Some(120), [("8,7\n", 5), ("3600,9\n", 10)]), [Some(1000), None]);
     }
 
+    /// The same rows could be a recording that is still being copied.
+    #[test]
+    #[should_panic(expected = "an old level")]
+    fn known_issue_a_logger_that_is_configured_as_a_trace_gives_no_old_level() {
+        let steps = [("3605,7\n", 5), ("3610,8\n", 10), ("3615,9\n", 15)];
+        assert_eq!(reports(None, steps)[2], None, "an old level");
+    }
+
     #[test]
     fn a_file_in_utf_16_may_grow() {
         let wide = |text: &str| Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
