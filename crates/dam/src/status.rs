@@ -151,7 +151,8 @@ pub struct Status {
 impl Status {
     /// Whether the dam should challenge the reach. It needs the period to know how long to wait.
     pub fn wants(&self, by: Signers) -> bool {
-        self.period_ms.is_some() && self.standing.wants(by)
+        let wants_the_roster = by == Signers::Stations && self.standing.is_roster_behind;
+        self.period_ms.is_some() && (self.standing.wants(by) || wants_the_roster)
     }
 
     pub fn quality(&self, clocks: Clocks) -> Quality {

@@ -29,6 +29,8 @@ mod report;
 #[cfg(feature = "roster")]
 mod roster;
 #[cfg(feature = "roster")]
+mod roster_text;
+#[cfg(feature = "roster")]
 mod scale;
 mod schedule;
 #[cfg(feature = "roster")]
