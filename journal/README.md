@@ -29,6 +29,7 @@ Read these first, since they replace many of the older rules below. [what-is-lef
 | [a-cut-off-stations-record](a-cut-off-stations-record.md) | A station keeps the crest of an outage |
 | [receipts-for-reports](receipts-for-reports.md) | A witness deletes reports only on its relays' receipts |
 | [warnings-are-typed](warnings-are-typed.md) | Warnings are an enum, and `fleet` asks the relays |
+| [a-bracket-with-the-last-few](a-bracket-with-the-last-few.md) | Following a roster without a voucher: built, and removed |
 | [ci-side-by-side](ci-side-by-side.md) | The tests that wait for real epochs run side by side |
 
 These entries record the trials of those decisions.

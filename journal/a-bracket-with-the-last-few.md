@@ -3,6 +3,14 @@
 A dam is promised a fresh bracket while 15 honest stations and three witnesses work. `scripts/gates` found two scenes in which it had none.
 No level was wrong in either, so a mend was worth having only if it let no wrong level through.
 
+**This design was built in `75ec8d66`, and removed again.** It ended the lasting blindness, though two scenes still missed 2 of 234 and 8 of 206 deadlines. But it failed that test:
+
+- A thief with an old voucher's authority key, four of its witnesses' keys and 14 of its stations' keys could add one station of his own, and set a level. Without the change that takes 15.
+- A witness that was put back from a snapshot could be among the three that a dam believes.
+- Nobody but its author had tried to break it, and it made the dam depend on the protocol's crate.
+
+Both scenes are beyond the fault limits, and fail towards no level. The rest of this entry describes the design as it was, for a second try.
+
 ## A roster that the key cannot vouch for
 
 Witnesses enact a roster, but its voucher takes 16 stations. With 15 left, a calibration blinded every dam until a 16th was back, and so did a swap whose newcomer was among the 15.

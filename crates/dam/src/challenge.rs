@@ -2,8 +2,7 @@
 //!
 //! A source can show an old voucher, and the keys of its witnesses may be stolen. So the dam shows nothing until
 //! the stations have signed a fresh nonce with their epoch and that voucher's roster. It asks at its start, after a
-//! pause, and before it lowers its time. It also asks the stations while the witnesses name a newer roster, which may
-//! be `enacted` without a voucher.
+//! pause, and before it lowers its time. At no other time does a level wait for an answer.
 //!
 //! Only the group key's answer lets a reading count. Where too few stations are left to sign, their own
 //! signatures let a bracket count, which rests on as many of their keys anyway.
@@ -46,8 +45,6 @@ pub struct Standing {
     since_ms: u64,
     /// A quorum of witnesses puts the time below the floor.
     pub is_floor_disputed: bool,
-    /// By the witnesses' word, there may be a newer roster than the dam's.
-    pub is_roster_behind: bool,
 }
 
 impl Standing {
@@ -135,17 +132,9 @@ impl Source {
         let path = self.path(&format!("challenge?nonce={nonce}&by={}", by.name()));
         let answer: Option<ChallengeJson> = client.get_json(&self.address, &path).await?;
         let answer = answer.context("the stations have not signed it in time")?.into();
-        let answered = Answered { asked_ms, nonce, answer };
         let voucher = self.fetch_voucher().await.ok();
-        let enacted = match &voucher {
-            Some(vouched) => self.fetch_enacted(vouched, &answered).await,
-            None => None,
-        };
         self.report(News::Witnesses { voucher, answers: None }).await?;
-        if let Some(enacted) = enacted {
-            self.report(News::Enacted(enacted.into())).await?;
-        }
-        self.report(News::Challenge(answered.into())).await
+        self.report(News::Challenge(Answered { asked_ms, nonce, answer }.into())).await
     }
 }
 

@@ -189,13 +189,6 @@ impl Dam {
                     tracing::info!(reach = %reach.pin.reach, by, source, "the challenge is answered");
                 }
             }
-            News::Enacted(enacted) => {
-                if reach.guard.follow(&enacted) {
-                    let generation = enacted.voucher.generation;
-                    tracing::info!(reach = %reach.pin.reach, generation, source, "learned a roster that has no voucher yet");
-                    reach.doubts.send_replace(());
-                }
-            }
             News::Witnesses { voucher, answers } => {
                 voucher
                     .iter()

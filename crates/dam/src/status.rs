@@ -151,8 +151,7 @@ pub struct Status {
 impl Status {
     /// Whether the dam should challenge the reach. It needs the period to know how long to wait.
     pub fn wants(&self, by: Signers) -> bool {
-        let wants_the_roster = by == Signers::Stations && self.standing.is_roster_behind;
-        self.period_ms.is_some() && (self.standing.wants(by) || wants_the_roster)
+        self.period_ms.is_some() && self.standing.wants(by)
     }
 
     pub fn quality(&self, clocks: Clocks) -> Quality {

@@ -9,7 +9,7 @@ use std::sync::OnceLock;
 use anyhow::{Context, Result, ensure};
 use basin_archive::durable::{PUBLIC_MODE, replace};
 use basin_archive::wire::VoucherWithRosterJson;
-use basin_reading::{GroupKey, ReachId, Roster, SignedVoucher, VouchedAnnex, Voucher};
+use basin_reading::{GroupKey, ReachId, SignedVoucher, VouchedAnnex, Voucher};
 
 use crate::disk::Writer;
 use crate::guard::Guard;
@@ -43,11 +43,6 @@ impl Vouched {
         let voucher = SignedVoucher::from(json.voucher.clone()).voucher;
         let annex = json.roster_text.as_ref().and_then(|it| voucher.annex_in(it));
         Self { voucher, annex, saved_annex: None, json }
-    }
-
-    /// The roster whose hash it signs, if it came with that text.
-    pub fn roster(&self) -> Option<Roster> {
-        self.annex.as_ref().and(self.json.roster_text.as_deref()).and_then(Roster::from_message)
     }
 }
 

@@ -29,8 +29,6 @@ mod report;
 #[cfg(feature = "roster")]
 mod roster;
 #[cfg(feature = "roster")]
-mod roster_text;
-#[cfg(feature = "roster")]
 mod scale;
 mod schedule;
 #[cfg(feature = "roster")]

@@ -6,9 +6,9 @@
 
 use std::sync::Arc;
 
-use basin_reading::{Epoch, Member, Present};
+use basin_reading::{Epoch, Member};
 
-use super::{Memory, Recovery, Situation, Standing, Told};
+use super::{Recovery, Situation, Standing, Told};
 use crate::consensus::Span;
 use crate::roster::KnownRoster;
 
@@ -38,26 +38,12 @@ impl Recovery {
     }
 
     /// The first epoch, `from` or later, from which on the witness remembers every vote that it has cast.
-    /// `None` while it may not vote, unless it is one of the last few witnesses. Dams need its clock and its
-    /// roster then, which it knows as well as a witness that was cut off (P1).
+    /// `None` while it may not vote.
     pub fn remembers_from(&self, at: Situation, from: Epoch) -> Option<Epoch> {
         let first = from.max(self.first_own_epoch(at));
-        let roster = at.rosters.last_listing(&at.me)?.0;
-        if !self.has_caught_up(at, roster) {
-            return self.has_heard_the_last_few(at, roster).then_some(Present::NOT_CAUGHT_UP);
-        }
-        self.knows_enough_of(at, Span { first, last: Epoch::MAX }).then_some(first)
-    }
-
-    /// Whether it has forgotten no record, has waited two periods for a quorum, and has heard as many as a dam needs.
-    fn has_heard_the_last_few(&self, at: Situation, roster: &KnownRoster) -> bool {
-        let heard = self.greeting.count(&roster.witnesses, Told::ThePresent);
-        // One that has lost its mark has its rosters from those few, and would only repeat their word.
-        !self.has_just_lost_its_mark
-            && self.memory(at) != Memory::Lost
-            && at.is_seated(roster)
-            && at.up_ms() >= at.two_periods_ms()
-            && heard >= roster.witness_quorum().one_honest()
+        let has_caught_up = self.has_caught_up(at, at.rosters.last_listing(&at.me)?.0);
+        (has_caught_up && self.knows_enough_of(at, Span { first, last: Epoch::MAX }))
+            .then_some(first)
     }
 
     pub(super) fn has_caught_up(&self, at: Situation, roster: &KnownRoster) -> bool {

@@ -4,7 +4,6 @@
 //! witnesses settled the roster. The rest of the list and of the record is there only as hashes.
 
 use std::fmt;
-use std::sync::Arc;
 
 use basin_reading::{Epoch, Roster, Signature};
 use serde::de::{self, SeqAccess, Visitor};
@@ -126,21 +125,6 @@ impl Amendment {
     pub fn slot(&self) -> Option<u64> {
         let Basis::Enacted(_, seal) = &self.basis else { return None };
         Some(seal.slot)
-    }
-
-    /// For a client that holds one roster and the charter's digest, and no chain. `None` unless the authority
-    /// has ordered the change and a quorum of `previous`'s witnesses has settled it.
-    pub fn enacted_after(&self, previous: &Roster, charter: [u8; 32]) -> Option<Roster> {
-        let previous = KnownRoster {
-            roster: Arc::new(previous.clone()),
-            scope: digest(previous),
-            charter_scope: Digest(charter),
-            amendment: None,
-            witnesses_since: previous.generation,
-            consensus_delta_ms: previous.settings.delta_ms,
-            known_since_ms: 0,
-        };
-        matches!(self.basis, Basis::Enacted(..)).then(|| self.verify(&previous).ok())?
     }
 
     /// The roster that it makes of `previous`, if its signatures are good.
