@@ -10,7 +10,7 @@ The older entries that are linked here argue with four witnesses. With five, mos
 | Case | Why it stays |
 |---|---|
 | A gauge with the wrong byte order reports a wrong level | Choice. The swapped value is a level too, and a rule on the values' steps would also drop a sound gauge at a surge: [argument](gauges-that-give-no-sign.md) |
-| A gauge that froze while its station was off reports an old level. So does a dead logger's file that is configured as a `trace` | The first is a choice: to wait for a first change would show no level to somebody who wires a gauge on calm water. The second is forced, since a recording must replay: [decision](gauges-show-life.md) |
+| A gauge that froze while its station was off reports an old level. So does a logger that is dead or ahead, if its file is configured as a `trace` | The first is a choice: to wait for a first change would show no level to somebody who wires a gauge on calm water. The second is forced, since a recording must replay: [decision](gauges-show-life.md) |
 | The scorecard misses a drift, or flags a sound gauge | Forced while the lags are unknown: [case 13](limits-checked.md). The one flag in 320 trials is not forced, and [the rules that were tried](scoring-by-medians.md) did not end it |
 | A dam that was paused with all its clocks shows an old level | Choice. It looks like a dam whose sources are silent for a second. To ask the witnesses at each poll would blind it whenever none answers: [argument](wrong-answers-that-stay.md) |
 | A message stands until it expires, after its consumer has changed relays | A relay cannot reference a message that it has never heard of: [trial](testing-swaps-stages-and-datums.md), [bug 759](bug-759-peers-earlier-warning-stood.md) |
