@@ -25,7 +25,7 @@ The verdicts come from reading. The tests that the first table adds or changes w
 | [Every start may be a restore](every-start-may-be-a-restore.md) | `restored.rs`, `many_disks.rs`, `lost_disks`, `forks.rs`, the command's `swaps.rs`, `recovering.rs` and `slips.rs`, both judges | Pages and swaps must still come, but with a fifth witness, restarts three epochs apart, or a keeper's word. The judges' keepers vouch only beside a witness that lies or is gone. A copy of a witness's whole directory is no longer told from the original |
 | [Five witnesses](five-witnesses.md) | The fault scenarios, `promises/`, the search's draw, `rules.rs` | The judges now demand safety beside two liars. But most scenarios still have one, which five bear more easily than four. Four witnesses with one liar were 28% of the search's draws, and are 7%. Five with two are 11% |
 | [Signed foundings and commitments](signed-foundings-and-commitments.md), [rebuilding](rebuilding-a-reach.md) | `excerpts.rs`, `two_witnesses.rs`, `keys/tests.rs`, `causes.rs`, `parts.rs` | The limit of 30,000 bytes leaves out the commitments, which have their own of 9,300. A forked founding need pin no key |
-| [Gauges show life](gauges-show-life.md) | `replay.rs`, `test_sensor.py` | Two expected failures pass under the kind `logger`, and six tests went with the guess. A logger's file that is called a `trace` gave no report if its clock was ahead, and now gives an old level: `known_issue_a_logger_that_is_configured…` has that demand |
+| [Gauges show life](gauges-show-life.md) | `replay.rs`, `test_sensor.py` | Two expected failures pass under the kind `logger`, and the tests of the guess went with it. A logger's file that is called a `trace` gave no report if its clock was ahead, and now gives an old level: `known_issue_a_logger_that_is_configured…` has that demand |
 | [Stages are stated](stages-are-stated.md), [receipts](receipts-for-reports.md), [an expiry for each step](an-expiry-for-each-step.md), [tables in swaps](a-table-is-part-of-its-swap.md) | The relay's `calibration.rs` and `kept_reports.rs`, `interrupted.rs`, `draft/tests.rs`, `enactment/tests.rs` | Tests of the conversion and the deputy went with them. The rest keep their final demands |
 | Other answers were accepted as right | The feed behind a cache, the metered station, half a list of swaps, the forged branch | Each was an expected failure. They now demand a feed for each reach, `Retry-After`, a list of what stands, and a refusal until the branch is named |
 | [The challenge](the-stations-answer-a-challenge.md) | The dam's tests of time and datum | Three expected failures pass in the same scenes, with the stations' answer added |
