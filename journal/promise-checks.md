@@ -628,7 +628,15 @@ No answer was wrong and nothing was lost within the documents' conditions. P114 
 
 P1 to P3, P5, P7, P16, P17, P24 and P102 also broke by their plain words only. Two readings were signed in three epochs, beside two lying witnesses of four. Two of five got none.
 `real-past-the-bound` again had 51 readings out of range. Beside those, as beside all the others, no dam called a level good that was over 100 mm off.
-The planting of breaches stopped on a mistake in the new part of the judge, which was then mended.
+The planting of breaches stopped on a mistake in the new part of the judge, which was then mended. On the same record the judge then saw 75 of 75.
+
+**Seed 6203** ran 28 scenarios at once on 12 cores, on 3ce3e1f8: 2,470 epochs and 716,692 answers, with three stalls of the recorder.
+They include the five new ones and each in the table above, and none of that table's breaches came again. f46faac8 had mended the hidden call for a keeper.
+
+- P29 broke within the documents' conditions, in `full-disks`. Witnesses rightly said that their disks of 16 MB would be full within a week. The rig now makes more room when it frees a disk, and the demand is as it was. A shorter scene of the same faults then held.
+- P2, P3, P5, P7, P17 and P24 broke by their plain words only, with too many stations lying or out, or too few witnesses up. 27 readings were out of range.
+
+Neither seed had `bad-gauges`, `disks-lost-among-pleas`, `sharings-missed-among-pleas`, `long-copy-beside-a-forger`, `real-faults`, `real-liars`, `real-mid-epoch`, `real-patient` or `real-pleas` when this was written.
 
 **A day's swaps in calibrated reaches.** `day-calibrated-*` passed with each of its three strategies on 9fa1a1e5, with seed 301: every epoch was signed on time and in range.
 On 433fbe22 the one with equivocating liars missed an epoch, the one whose liars stall the signing passed, and the third was not run.
