@@ -3,11 +3,11 @@
 //! A second reading takes a broken rule, and also liars who are ready to use it. These checks find the
 //! broken rule alone, in any run.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use basin_protocol::agreement::{Echo, Proposal};
-use basin_protocol::consensus::{Ballot, FIRST_ROUND, Value};
-use basin_protocol::machine::Ledger;
+use basin_protocol::consensus::{Ballot, FIRST_ROUND, LOCK_PREFIX, Lock, Value};
+use basin_protocol::machine::{Label, Ledger};
 use basin_protocol::roster::Amendment;
 use basin_protocol::statement::{Digest, decode, load};
 use basin_protocol::verdict::Verdict;
@@ -21,6 +21,17 @@ pub(super) struct Conduct {
     waits: BTreeMap<(NodeId, Epoch, i32), Wait>,
     /// What each witness has prevoted in each epoch's round 0.
     prevotes: BTreeMap<(NodeId, Epoch), Digest>,
+    /// The epochs in which an honest witness has ever locked a level.
+    locked: BTreeSet<Epoch>,
+}
+
+impl Conduct {
+    pub(super) fn note_saved(&mut self, label: &Label, value: &[u8]) {
+        if label.0.strip_prefix(LOCK_PREFIX).is_some_and(|it| it.starts_with(Verdict::LINE)) {
+            let lock: Lock<Verdict> = decode(value).expect("an honest witness saves whole locks");
+            self.locked.extend(lock.value.level_mm().map(|_| lock.span.first));
+        }
+    }
 }
 
 /// The wait that follows a station's echo.
@@ -104,6 +115,10 @@ impl World {
         }
         voters.remove(&Verdict::Missed.digest());
         voters.values().filter(|it| **it >= roster.witness_quorum().settling()).count()
+    }
+
+    pub(super) fn was_a_level_locked(&self, epoch: Epoch) -> bool {
+        self.wiretap.conduct.locked.contains(&epoch)
     }
 
     /// A5. A witness whose clock is wrong by a period counts as lying, since it cannot know its epoch.

@@ -204,6 +204,9 @@ impl World {
                 let kind = basin_protocol::saved::kind_of(&label);
                 assert!(kind.is_some(), "saved::KINDS does not list {label:?}");
                 self.history.loot.note_saved(&label, &value, node.honest);
+                if node.honest {
+                    self.wiretap.conduct.note_saved(&label, &value);
+                }
                 process.unsynced.push(Write::Put(label.clone(), value.clone()));
                 if node.honest && node.pinned_key.is_none() {
                     self.note_saved_before_the_key(&label, &value);

@@ -242,14 +242,14 @@ impl Case<'_> {
     }
 
     /// K8: only if it has two proposals (C6). Or else it has no reading, and either a quorum of its honest
-    /// witnesses was not to be had, or one that may be locked on a level cannot swear beside a faulty one.
+    /// witnesses was not to be had, or one that has locked a level cannot swear beside a faulty one.
     fn needlessly_undecided(&self) -> Option<String> {
         let (world, roster) = (self.world, self.world.roster_at(self.epoch));
         if !world.history.is_undecided(self.epoch) || world.proposals(self.epoch) > 1 {
             return None;
         }
         let is_faulty = |id: &NodeId| !world.node(*id).honest || self.record.forgetful.contains(id);
-        let is_torn = world.proposals(self.epoch) > 0
+        let is_torn = world.was_a_level_locked(self.epoch)
             && world.ids_of(&roster.witnesses).iter().any(is_faulty);
         let since = || world.history.epochs.range(self.epoch..).map(|(_, record)| record);
         let mut at_hand = world.honest_among(&roster.witnesses);
