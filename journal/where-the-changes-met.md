@@ -11,8 +11,8 @@ A dozen changes were built side by side, each with its nearest tests. These faul
 | A new bound on a crowd's harm failed now and then | It was set at 240 stations from a wrong figure. Fifteen runs served 239 to 256 | A bound of 200 |
 
 **The judges** gained two demands and two excuses. Two faulty witnesses of five may cause no second reading, false `missed` or fork, and no reading may come to exist after a later one.
-A keeper vouches for a witness that asks, but only where a liar's silence can leave too few that are sure. And an epoch that had a proposal may stay undecided beside a faulty witness.
-That last excuse is wider than the one case that is known, in which an honest witness alone holds the lock, because the simulator's observer sees no locks. It should go when that case is mended.
+A keeper vouches for a witness that asks, but only where a liar's silence can leave too few that are sure. And an epoch may stay undecided beside a faulty witness, if an honest one had locked its level.
+That excuse should go when the case is mended. At first it covered any epoch with a proposal, until the check of the replaced tests narrowed it.
 
 **A lead that was not confirmed.** A relay might drop old reports on a scale whose calibration has no voucher, if it copies them before it learns that roster, and still sign a receipt.
 With recent reports a test passed on the unchanged code, since the gap is asked for again. Reports that are over a day old were not tried.
