@@ -14,7 +14,7 @@ The verdicts come from reading. The tests that the first table adds or changes w
 | The dam's `readings_that_come_before_the_time…` | A reading that came before the time was good once the time was known. The test now gives its report a second time | `known_issue_reports_that_come_before…` gives it once |
 | `old_rosters.rs`, the rival of retired witnesses | It passed, and is now an expected failure. Its demand had also shrunk from 41 epochs on time to one signed epoch | It demands the 41 again, and still fails |
 | `lost_locks.rs`, the lost lock beside a dead witness | The warning that must be absent had come to need two phrases, so either alone passed | One phrase fails it |
-| The simulator's judge of undecided epochs | It excused any epoch with a proposal beside a faulty witness. The known issue also needs an honest witness that has locked a level | **Still too wide.** A judge that demands such a lock was written, but left out, since the scripted scenes were not run under it |
+| The simulator's judge of undecided epochs | It excused any epoch with a proposal beside a faulty witness. The known issue also needs an honest witness that has locked a level | The judge now demands such a lock |
 
 ## Changed by a decision
 
