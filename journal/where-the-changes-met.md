@@ -19,3 +19,28 @@ With recent reports a test passed on the unchanged code, since the gap is asked 
 
 **The cost.** The shipped code grew by about 8,000 lines, tests inside its files included, though the conversion of stages, the deputy, the counters of C6 and the guesses about disks and traces went.
 Most of the growth is the rebuild, the bracket, the challenge, receipts and the record of an outage.
+
+## The last runs
+
+These are on the programs of `e9991818`, but for the second row.
+
+| Run | Result |
+|---|---|
+| `basin-day-calibrated`, seed 412: 32 calibrated reaches, 14 liars in each, 64 swaps | 751 readings exactly in range, and 719 of 719 owed epochs on time. Seed 311 had passed on `3ce3e1f8` |
+| `scripts/gates` on `3ce3e1f8`, six scenes | No level out of bounds in 15,026 polls at quality 1 and 5,592 at quality 6. But 8 of 1,465 deadlines had no bracket, and a healthy reach showed 6 in two polls |
+| 400 fresh seeds of the simulator | No breach |
+| A rebuild of 15 of 30 stations | The relay served new readings under the same key after three minutes. The run's own time limit ended it before the last seat |
+
+The gaps that were read in the record of `scripts/gates` were all at a dam's start. One witness has the challenge signed in each epoch, so a dam waits an epoch more for each dead or silent witness whose turn comes.
+Letting both witnesses on duty gather the stations' own signatures should end that, at twice their cost. It was not tried.
+
+**What a healthy epoch costs,** with five witnesses on both sides: `scripts/bench --reaches 32 --witnesses 5 --epochs 8 --warm-up 3`, on 32 cores, three runs of each in turn. No answer was wrong or late.
+
+| | `433fbe22` | `e9991818` |
+|---|--:|--:|
+| Median latency, ms | 165 to 167 | 165 to 167 |
+| A witness's CPU for 32 reaches, ms | 529, 554, 580 | 536, 550, 634 |
+| A relay's, ms | 328, 341, 377 | 348, 356, 427 |
+| A station's, ms | 4.2, 4.4, 4.5 | 4.1, 4.2, 4.6 |
+| A station's bytes, on loopback | 3,990 | 3,990 |
+| A station's memory, MiB | 21.5 | 22.7 |
