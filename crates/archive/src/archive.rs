@@ -8,6 +8,8 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
+use basin_api::Sample;
+use basin_api::wire::{DatumName, MAX_PROOFS_PER_ANSWER, OutcomeJson, PageJson};
 use basin_reading::warning::Warning;
 use basin_reading::{
     ChainPosition, Epoch, GroupKey, NodeKey, Outcome, Page, ReachId, Roster, Schedule, SignedPage,
@@ -17,7 +19,6 @@ use bytes::Bytes;
 use tokio::sync::watch;
 
 use crate::challenge::Challenges;
-use crate::metrics::Sample;
 use crate::present::Rounds;
 use crate::reports::{ReportFiles, Reports};
 use crate::retention::Retention;
@@ -26,7 +27,6 @@ use crate::scrub::ReadingBack;
 use crate::standing::Standing;
 use crate::store::{Durability, MissedProofs};
 use crate::undecided::Undecided;
-use crate::wire::{DatumName, MAX_PROOFS_PER_ANSWER, OutcomeJson, PageJson};
 use crate::{Conflict, DiskSpace, MissedRun, Pages, Store, StoreError, lock};
 
 /// What the owner of an archive tells its operator.
@@ -397,7 +397,7 @@ impl Archive {
         fitting.take(MAX_PROOFS_PER_ANSWER).collect()
     }
 
-    pub(crate) fn chain_position(&self, generation: u64, recovery: Option<u64>) -> ChainPosition {
+    pub fn chain_position(&self, generation: u64, recovery: Option<u64>) -> ChainPosition {
         let rosters = lock(&self.0.rosters);
         rosters.position(generation, recovery)
     }
@@ -413,7 +413,7 @@ impl Archive {
         self.0.status.borrow().clone()
     }
 
-    pub(crate) fn statuses(&self) -> watch::Receiver<Arc<Status>> {
+    pub fn statuses(&self) -> watch::Receiver<Arc<Status>> {
         self.0.status.subscribe()
     }
 
@@ -433,7 +433,7 @@ impl Archive {
     }
 
     /// Counts the proofs of the key alone.
-    pub(crate) fn key_revision(&self) -> u64 {
+    pub fn key_revision(&self) -> u64 {
         self.0.key_revision.load(Acquire)
     }
 
@@ -482,11 +482,11 @@ impl Archive {
         &self.0.reports
     }
 
-    pub(crate) fn conflicts(&self) -> u64 {
+    pub fn conflicts(&self) -> u64 {
         self.0.conflicts.load(Relaxed)
     }
 
-    pub(crate) fn damaged_records(&self) -> u64 {
+    pub fn damaged_records(&self) -> u64 {
         self.0.store.damaged_slots() + self.0.pages.damaged_pages()
     }
 
@@ -522,7 +522,7 @@ impl Archive {
         &self.0.rounds
     }
 
-    pub(crate) fn store(&self) -> &Store {
+    pub fn store(&self) -> &Store {
         &self.0.store
     }
 }

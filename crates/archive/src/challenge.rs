@@ -91,11 +91,7 @@ impl Archive {
     }
 
     /// `None` if no answer comes in time.
-    pub(crate) async fn answer_challenge(
-        &self,
-        by: Signers,
-        nonce: Nonce,
-    ) -> Option<ChallengeAnswer> {
+    pub async fn answer_challenge(&self, by: Signers, nonce: Nonce) -> Option<ChallengeAnswer> {
         let (challenges, (client, answered)) = (self.challenges(by), oneshot::channel());
         let _place = {
             let waiting = &mut *lock(&challenges.waiting);
@@ -109,7 +105,7 @@ impl Archive {
     }
 
     /// Never returns. It sleeps while no client comes or goes.
-    pub(crate) async fn pool_challenges(&self, by: Signers, tell_owner: impl Fn(Option<Nonce>)) {
+    pub async fn pool_challenges(&self, by: Signers, tell_owner: impl Fn(Option<Nonce>)) {
         let challenges = self.challenges(by);
         loop {
             challenges.changed.notified().await;

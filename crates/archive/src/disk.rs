@@ -5,12 +5,11 @@
 use std::path::Path;
 use std::time::Duration;
 
+use basin_api::Sample;
 use basin_reading::warning::Warning;
 
-use crate::metrics::Sample;
-
 /// Work on one reach's files that takes longer may hang, and other reaches wait for it no more.
-pub(crate) const HUNG_AFTER: Duration = Duration::from_millis(500);
+pub const HUNG_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DiskSpace {

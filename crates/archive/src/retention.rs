@@ -81,7 +81,7 @@ impl Archive {
     }
 
     /// Whether the owner has some old epochs only if a client asks for them.
-    pub(crate) fn fetches_on_request(&self) -> bool {
+    pub fn fetches_on_request(&self) -> bool {
         self.retention().kept.get().is_some()
             || self.first_kept() > self.earliest_epoch().unwrap_or(Epoch::MAX)
             || self.status().copies_no_history

@@ -19,14 +19,15 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
+use basin_api::wire::ReachJson;
 use basin_reading::warning::Warning;
 use basin_reading::{Epoch, Outcome, Page, ReachId};
 
-use crate::wire::ReachJson;
 use crate::{Archive, lock, since_boot};
 
 /// An outcome may take so long after its deadline.
@@ -85,7 +86,7 @@ impl Archive {
         *lock(&self.standing().unavailable) = reaches;
     }
 
-    pub(crate) fn unavailable_reaches(&self) -> Vec<ReachJson> {
+    pub fn unavailable_reaches(&self) -> Vec<ReachJson> {
         lock(&self.standing().unavailable).clone()
     }
 
@@ -94,15 +95,15 @@ impl Archive {
         *lock(&self.standing().process_fault) = fault;
     }
 
-    pub(crate) fn process_fault(&self) -> Option<Warning> {
+    pub fn process_fault(&self) -> Option<Warning> {
         lock(&self.standing().process_fault).clone()
     }
 
-    pub(crate) fn unopened_reaches(&self) -> Vec<Option<ReachId>> {
+    pub fn unopened_reaches(&self) -> Vec<Option<ReachId>> {
         lock(&self.standing().unopened).clone()
     }
 
-    pub(crate) fn fault(&self) -> Option<Warning> {
+    pub fn fault(&self) -> Option<Warning> {
         let stopped = || self.alerts_lag_by(ALERTS_GRACE).then_some(Warning::AlertsStopped);
         lock(&self.standing().faults).values().next().cloned().or_else(stopped)
     }
@@ -143,7 +144,7 @@ impl Archive {
     }
 
     /// Whether it has been current since its start, though it may have left the roster since.
-    pub(crate) fn has_caught_up(&self) -> bool {
+    pub fn has_caught_up(&self) -> bool {
         self.standing().was_current.load(Relaxed)
     }
 
@@ -190,7 +191,7 @@ impl Archive {
     }
 
     /// Whether residents cannot rely on it for the present. It may still lack history.
-    pub(crate) fn is_failing(&self) -> bool {
+    pub fn is_failing(&self) -> bool {
         self.is_stranded()
             || self.fault().is_some()
             || (self.keyed().is_some() && !self.is_current())
@@ -212,11 +213,11 @@ impl Archive {
     }
 
     /// Whether it is in touch, and still copying the history that it is to keep.
-    pub(crate) fn is_copying(&self) -> bool {
+    pub fn is_copying(&self) -> bool {
         self.is_current() && !self.is_healthy() && !self.standing().was_whole.load(Relaxed)
     }
 
-    pub(crate) fn first_not_due(&self) -> Epoch {
+    pub fn first_not_due(&self) -> Epoch {
         self.schedule().epoch_at(self.present_ms().saturating_sub(SLACK_MS))
     }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use basin_archive::{Archive, Limits, Server, Status, listen, now_ms};
+use basin_archive::{Archive, Status, now_ms};
 use basin_node::CharterFile;
 use basin_protocol::Identity;
 use basin_protocol::health::{Cause, HealthReport, Spread, StationHealth, Text, Vitals, Word};
@@ -18,6 +18,7 @@ use basin_protocol::roster::{EntryId, Rosters};
 use basin_protocol::seats::Seats;
 use basin_protocol::statement::{Digest, Signed, encode};
 use basin_reading::{Annex, Member, ReachId, Roster, Schedule, Settings};
+use basin_server::{Limits, Server, listen};
 
 const SCHEDULE: Schedule = Schedule { period_ms: 5000, phase_ms: 0 };
 

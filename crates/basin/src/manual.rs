@@ -8,7 +8,7 @@ use clap::CommandFactory;
 use clap_complete::Shell;
 
 use crate::Cli;
-use crate::system::say;
+use crate::shared::system::say;
 
 pub fn completions(shell: Shell) -> Result<()> {
     let mut script = Vec::new();

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use basin_archive::wire::{PresentJson, RosterTextJson};
+use basin_api::client::Client;
+use basin_api::wire::{PresentJson, RosterTextJson};
 use basin_reading::{SignedPresent, VouchedAnnex};
-use basin_relay::client::Client;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 

@@ -11,9 +11,9 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use basin_archive::wire::ChallengeJson;
+use basin_api::client::Client;
+use basin_api::wire::ChallengeJson;
 use basin_reading::{Challenge, ChallengeAnswer, Nonce, Signers};
-use basin_relay::client::Client;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use rand_core::{OsRng, RngCore};

@@ -5,9 +5,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use basin_archive::wire::{key_from_pem, text};
+use basin_api::client::is_server;
+use basin_api::wire::{key_from_pem, text};
 use basin_reading::{Datum, GroupKey, ReachId};
-use basin_relay::client::is_server;
 use serde::Deserialize;
 
 use crate::registers::MAX_REACHES;

@@ -7,8 +7,8 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use basin_api::wire::OutcomeJson;
 use basin_archive::durable::{PUBLIC_MODE, replace, sync_parent};
-use basin_archive::wire::OutcomeJson;
 use basin_reading::{ReachId, SignedReading};
 
 use crate::disk::Writer;

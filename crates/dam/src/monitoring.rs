@@ -2,15 +2,17 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result};
 use axum::extract::State;
 use axum::response::Response;
 use axum::routing::get;
 use axum::{Json, Router};
-use basin_archive::metrics::{self, Sample};
-use basin_archive::{Cache, DiskSpace, Limits, Refusal, Server, ServerThread};
+use basin_api::Sample;
+use basin_archive::DiskSpace;
+use basin_server::{Cache, Limits, Refusal, Server, ServerThread, metrics};
 use serde_json::json;
 use tokio::sync::watch;
 
@@ -30,7 +32,7 @@ pub struct Monitored {
 pub fn serve(address: &str, monitored: Monitored) -> Result<ServerThread> {
     let routes = Router::new().route("/metrics", get(scrape)).route("/healthz", get(health));
     let server = Server::only(routes.with_state(Arc::new(monitored)), Limits::LOCAL);
-    (basin_archive::listen(address).and_then(|listener| server.spawn(listener)))
+    (basin_server::listen(address).and_then(|listener| server.spawn(listener)))
         .with_context(|| format!("cannot serve HTTP at {address}"))
 }
 

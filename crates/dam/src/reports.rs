@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use basin_archive::wire::ReportEventJson;
+use basin_api::wire::ReportEventJson;
 use basin_reading::{
     Bracket, Epoch, NodeKey, Quorum, Reported, Scale, VouchedAnnex, Voucher, WitnessQuorum,
 };

@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use basin_archive::wire::ReachJson;
+use basin_api::wire::ReachJson;
 use basin_reading::ReachId;
 use futures_util::future::join_all;
 use tokio::time::timeout;

@@ -7,8 +7,8 @@ use std::path::PathBuf;
 use std::sync::OnceLock;
 
 use anyhow::{Context, Result, ensure};
+use basin_api::wire::VoucherWithRosterJson;
 use basin_archive::durable::{PUBLIC_MODE, replace};
-use basin_archive::wire::VoucherWithRosterJson;
 use basin_reading::{GroupKey, ReachId, SignedVoucher, VouchedAnnex, Voucher};
 
 use crate::disk::Writer;

@@ -17,9 +17,9 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use axum::routing::get;
 use axum::{Extension, Json, Router};
-use basin_archive::{Cache, Origin, Refusal};
 use basin_protocol::statement::Digest;
 use basin_reading::{Member, ReachId};
+use basin_server::{Cache, Origin, Refusal};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 

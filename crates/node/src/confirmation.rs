@@ -14,7 +14,7 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use basin_protocol::Event;
-use basin_protocol::recovery::mark;
+use basin_protocol::restart::mark;
 use basin_reading::ReachId;
 
 use crate::store::MarkFile;

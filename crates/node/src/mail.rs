@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::Duration;
 
-use basin_archive::Request;
+use basin_server::Request;
 
 /// The server keeps the rest waiting.
 const MAX_WAITING_ORDERS: usize = 1;
@@ -142,8 +142,9 @@ mod tests {
     use std::net::TcpStream;
     use std::time::Duration;
 
-    use basin_archive::{Archive, Limits, Server};
+    use basin_archive::Archive;
     use basin_reading::{ReachId, Schedule};
+    use basin_server::{Limits, Server};
 
     use super::*;
 
@@ -153,8 +154,7 @@ mod tests {
         let (dir, schedule) =
             (tempfile::tempdir().unwrap(), Schedule { period_ms: 5000, phase_ms: 0 });
         let archive = Archive::open(dir.path(), ReachId(1), schedule).unwrap();
-        let (ringer, listener) =
-            (Ringer::new(|| ()), basin_archive::listen("127.0.0.1:0").unwrap());
+        let (ringer, listener) = (Ringer::new(|| ()), basin_server::listen("127.0.0.1:0").unwrap());
         let ((desk, requests), address) = (ringer.desk(), listener.local_addr().unwrap());
         (0..1000).for_each(|epoch| desk.hand_in(Request::Wanted(epoch)));
         let (tell, handed_in) = mpsc::channel();

@@ -12,7 +12,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use basin_protocol::recovery::mark;
+use basin_protocol::restart::mark;
 use basin_reading::ReachId;
 
 use crate::files::{self, PUBLIC_MODE};

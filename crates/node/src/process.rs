@@ -8,7 +8,8 @@ use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::time::Duration;
 
@@ -73,7 +74,7 @@ fn limit_the_stop() -> io::Result<Sender<()>> {
         }
     };
     let thread = std::thread::Builder::new().name("stopping".into());
-    thread.stack_size(basin_archive::STACK_BYTES).spawn(watch).map(|_| running)
+    thread.stack_size(basin_server::STACK_BYTES).spawn(watch).map(|_| running)
 }
 
 /// systemd takes a death by SIGHUP for a clean end, and would not start the process again.

@@ -10,8 +10,9 @@ use std::time::Instant;
 use axum::extract::RawQuery;
 use axum::routing::post;
 use axum::{Json, Router};
-use basin_archive::{Archive, Cache};
+use basin_archive::Archive;
 use basin_reading::Epoch;
+use basin_server::Cache;
 
 use crate::lock;
 

@@ -389,7 +389,7 @@ pub struct Status {
     /// For a witness: the confirmations of each unerased sharing (K5), by its slot. Each value is
     /// an encoded [`Signatures`](crate::statement::Signatures).
     pub confirmations: BTreeMap<u64, Bytes>,
-    /// For a witness, after a survey: the encoded [`Evidence`](crate::resumption::Evidence) (O12).
+    /// For a witness, after a survey: the encoded [`Evidence`](crate::disaster_recovery::Evidence) (O12).
     pub evidence: Option<Bytes>,
     /// For a witness: its newest signed [`HealthReport`](crate::health::HealthReport), encoded.
     pub health: Option<Bytes>,

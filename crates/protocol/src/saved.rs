@@ -15,7 +15,7 @@ use crate::consensus::{Lock, Settled};
 use crate::keys::Vault;
 use crate::log::{Countersigned, Erasure, Post, Record};
 use crate::machine::{Label, Saved};
-use crate::recovery::mark::is_mark;
+use crate::restart::mark::is_mark;
 use crate::roster::Amendment;
 use crate::signing::Memory;
 use crate::statement::decode;

@@ -53,7 +53,7 @@ pub use page::{Page, SignedPage};
 pub use place::{BadPlace, Datum, Degrees, Position};
 #[cfg(feature = "roster")]
 pub use present::{Nonce, Present, SignedPresent};
-pub use quorum::{Quorum, WitnessQuorum};
+pub use quorum::{MAX_STATIONS, Quorum, WitnessQuorum};
 pub use reach::{BadReachName, ReachId};
 pub use reading::{GenuineReading, Message, Outcome, Reading, SignedReading};
 #[cfg(feature = "roster")]

@@ -17,13 +17,14 @@ use std::path::Path;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use basin_archive::{Archive, Keyed, Limits, Server, Status, listen, now_ms};
+use basin_archive::{Archive, Keyed, Status, now_ms};
 use basin_node::CharterFile;
 use basin_protocol::Identity;
 use basin_protocol::roster::Rosters;
 use basin_reading::{
     Epoch, Member, Page, Present, ReachId, Report, Roster, Schedule, SignedPresent, SignedReport,
 };
+use basin_server::{Limits, Server, listen};
 use rayon::prelude::*;
 
 use crate::rig::{Group, Rig, identity};

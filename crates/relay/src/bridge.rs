@@ -6,14 +6,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use basin_api::client::Client;
+use basin_api::wire::{Encoded, ProofJson};
 use basin_archive::now_ms;
-use basin_archive::wire::{Encoded, ProofJson};
 use basin_protocol::observer::cross_bridge;
 use basin_protocol::roster::Rosters;
 use basin_protocol::statement::decode;
 use tokio::time::timeout;
 
-use crate::client::Client;
 use crate::reach::Reach;
 
 /// Such a thief could also go on signing rosters for ever.

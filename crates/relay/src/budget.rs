@@ -8,7 +8,7 @@ use std::path::Path;
 use std::process::Command;
 use std::{env, fs};
 
-use basin_archive::{Limits, STACK_BYTES};
+use basin_server::{Limits, STACK_BYTES};
 use rlimit::Resource;
 
 const MIB: usize = 1 << 20;

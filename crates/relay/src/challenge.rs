@@ -6,13 +6,13 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use basin_archive::wire::ChallengeJson;
+use basin_api::client::Client;
+use basin_api::wire::ChallengeJson;
 use basin_reading::{Challenge, ChallengeAnswer, Nonce, Signers};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep_until};
 
-use crate::client::Client;
 use crate::reach::Reach;
 
 pub async fn run(reach: &Reach, by: Signers) {

@@ -8,11 +8,12 @@ use std::time::Duration;
 use std::{fs, io, process};
 
 use axum::Router;
-use basin_archive::{Archive, Request, Server};
+use basin_archive::Archive;
 use basin_node::config::opener::{LOOK_FOR_REACHES_EVERY, Opener};
 use basin_node::{AddressBook, Upkeep};
 use basin_reading::warning::Warning;
 use basin_residents::{AlertMemory, Residents};
+use basin_server::{Request, Server};
 use futures_util::{Stream, StreamExt, stream};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
@@ -56,7 +57,7 @@ impl Relay {
         // First, so that a second copy stops before it touches the archives.
         let address = config.listen.as_ref().unwrap_or(&config.http).clone();
         let listener = own_address(config, &address)
-            .and_then(basin_archive::listen)
+            .and_then(basin_server::listen)
             .map_err(|error| RelayError::Listen { address, error })?;
         tracing::info!(address = %listener.local_addr()?, "listening");
         let services = Services::new(REQUEST_TIMEOUT, drop);
@@ -116,7 +117,7 @@ impl Relay {
     /// Writes the pid file, and serves on a runtime of its own until SIGTERM or SIGINT. On SIGHUP it
     /// takes new reaches, and the residents' settings, from the configuration at this path.
     pub fn run(self, config_path: &Path) -> Result<(), RelayError> {
-        let runtime = basin_archive::runtime("following", self.budget.cores)
+        let runtime = basin_server::runtime("following", self.budget.cores)
             .max_blocking_threads(self.budget.disk_threads())
             .build()?;
         let upkeep = self.upkeep.clone();

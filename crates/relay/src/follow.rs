@@ -8,19 +8,18 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use basin_api::ReportedEvents;
+use basin_api::client::{ClientError, Event};
+use basin_api::wire::{Encoded, EventJson, OutcomeJson, ProofJson, Verdict};
 use basin_archive::Status;
-use basin_archive::wire::{Encoded, EventJson, OutcomeJson, ProofJson, Verdict};
 use basin_reading::warning::{Code, Warning};
 use basin_reading::{ChainPosition, Outcome, Roster};
 use futures_util::future::join;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::bridge;
-use crate::client::{ClientError, Event};
-use crate::mend;
 use crate::reach::{Fault, Reach, lock};
-use crate::{ReportedEvents, report_gaps, reports, voucher};
+use crate::{bridge, mend, report_gaps, reports, voucher};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 const OPEN_TIMEOUT: Duration = Duration::from_secs(4);

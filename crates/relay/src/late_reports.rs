@@ -6,8 +6,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use basin_api::wire::{LateCursor, LateReportsJson, ReportEventJson};
 use basin_archive::Finding;
-use basin_archive::wire::{LateCursor, LateReportsJson, ReportEventJson};
 use basin_reading::Outcome;
 use tokio::time::sleep;
 

@@ -10,8 +10,9 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
+use basin_api::client::rosters_path;
+use basin_api::wire::{Encoded, ProofJson};
 use basin_archive::Archive;
-use basin_archive::wire::{Encoded, ProofJson};
 use basin_protocol::roster::Rosters;
 use basin_reading::GroupKey;
 use futures_util::future::join_all;
@@ -19,7 +20,6 @@ use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
-use crate::client::rosters_path;
 use crate::follow::rest_after;
 use crate::pins::Pins;
 use crate::reach::{Fault, Reach, Services};

@@ -16,7 +16,6 @@ pub mod audit;
 pub mod bridge;
 mod budget;
 mod challenge;
-pub mod client;
 mod config;
 mod daemon;
 mod disk;
@@ -33,7 +32,6 @@ mod reach;
 pub mod receipts;
 mod report_gaps;
 mod report_retention;
-mod reported_events;
 mod reports;
 mod seek;
 pub mod spares;
@@ -45,11 +43,9 @@ mod voucher;
 use std::io;
 use std::path::{Path, PathBuf};
 
-pub use basin_archive::wire;
 pub use config::Config;
 pub use daemon::{Relay, run};
 pub use report_retention::ReportRetention;
-pub use reported_events::ReportedEvents;
 pub use seek::seek_for_station;
 pub use verifier::Verifier;
 

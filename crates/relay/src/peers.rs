@@ -7,15 +7,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use basin_api::ReportedEvents;
+use basin_api::client::{Client, ClientError};
 use basin_residents::{AlertMemory, Borrower};
 use bytes::Bytes;
 use tokio::time::{sleep, timeout};
 
-use crate::client::{Client, ClientError};
 use crate::follow::{admit, rest_after};
-use crate::mend;
 use crate::reach::{Fault, Reach};
-use crate::{ReportedEvents, reports};
+use crate::{mend, reports};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(8);
 const ALERTS_TIMEOUT: Duration = Duration::from_secs(3);

@@ -7,9 +7,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use basin_api::wire::PresentJson;
 use basin_archive::dates::http_date_ms;
 use basin_archive::since_boot;
-use basin_archive::wire::PresentJson;
 use basin_reading::{Nonce, SignedPresent, Signers};
 use futures_util::future::join_all;
 use hyper::header::DATE;

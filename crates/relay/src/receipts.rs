@@ -10,12 +10,12 @@ use std::sync::Arc;
 use axum::extract::{self, Query};
 use axum::routing::get;
 use axum::{Json, Router};
-use basin_archive::wire::text::{self, Text};
-use basin_archive::wire::{Copied, ReceiptJson};
-use basin_archive::{Cache, Refusal};
+use basin_api::wire::text::{self, Text};
+use basin_api::wire::{Copied, ReceiptJson};
 use basin_protocol::Identity;
 use basin_protocol::statement::{Digest, Statement};
 use basin_reading::{Nonce, ReachId};
+use basin_server::{Cache, Refusal};
 use serde::{Deserialize, Serialize};
 
 use crate::RelayError;

@@ -5,14 +5,14 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use basin_archive::wire::MAX_REPORT_EPOCHS_PER_ANSWER;
+use basin_api::client::ClientError;
+use basin_api::wire::MAX_REPORT_EPOCHS_PER_ANSWER;
 use basin_archive::{Finding, RECENT_REPORT_EPOCHS, ReportFiles, SPARE_REPORT_EPOCHS};
 use basin_reading::Epoch;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use crate::ReportRetention;
-use crate::client::ClientError;
 use crate::reach::{Reach, lock};
 use crate::reports::{Untaken, fetch};
 

@@ -8,15 +8,15 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use basin_archive::wire::{ReportEventJson, ReportJson, ReportsJson};
+use basin_api::ReportedEvents;
+use basin_api::client::{ClientError, Event};
+use basin_api::wire::{ReportEventJson, ReportJson, ReportsJson};
 use basin_archive::{Archive, StoreError};
 use basin_protocol::roster::KnownRoster;
 use basin_reading::warning::Warning;
 use basin_reading::{Epoch, SignedReport, SignedVoucher};
 use tokio::time::timeout;
 
-use crate::ReportedEvents;
-use crate::client::{ClientError, Event};
 use crate::reach::{Reach, lock};
 
 /// A stream's reports count only so near the present, which bounds the memory that they take.

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
-use basin_archive::wire::{Encoded, MAX_PROOFS_PER_ANSWER};
+use basin_api::client::{Client, rosters_path};
+use basin_api::wire::{Encoded, MAX_PROOFS_PER_ANSWER};
+use basin_archive::now_ms;
 use basin_node::{CharterFile, Seeker, add_published_rosters};
 use basin_protocol::orders::Order;
 use basin_protocol::statement::{decode, encode};
@@ -16,9 +18,7 @@ use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
 use tokio::time::{sleep, timeout};
 
-use crate::client::{Client, rosters_path};
 use crate::reach::{Reach, lock};
-use basin_archive::now_ms;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// So 14 stations that never answer cost one timeout.

@@ -7,14 +7,14 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use basin_archive::wire::{MAX_REPORT_EPOCHS_PER_ANSWER, ReportsJson};
+use basin_api::client::Client;
+use basin_api::wire::{MAX_REPORT_EPOCHS_PER_ANSWER, ReportsJson};
 use basin_archive::{Archive, ReportFiles};
 use basin_protocol::roster::Rosters;
 use basin_reading::{Epoch, SignedVoucher};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use crate::client::Client;
 pub use crate::reports::Untaken;
 use crate::reports::{genuine_news, is_own};
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
-use basin_archive::wire::MAX_EPOCHS_PER_ANSWER;
+use basin_api::wire::MAX_EPOCHS_PER_ANSWER;
 use basin_reading::{Epoch, Page};
 use tokio::sync::Semaphore;
 

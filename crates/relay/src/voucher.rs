@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use basin_archive::wire::VoucherJson;
+use basin_api::wire::VoucherJson;
 use tokio::time::sleep;
 
 use crate::follow::rest_after;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 
-use basin_archive::wire::text;
+use basin_api::wire::text;
 use basin_reading::{Datum, ReachId};
 use serde::{Deserialize, Serialize};
 

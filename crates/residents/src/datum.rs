@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use basin_api::wire::text;
 use basin_archive::Archive;
-use basin_archive::wire::text;
 use basin_reading::warning::Warning;
 use basin_reading::{Datum, Epoch, ReachId, Roster};
 use serde::{Deserialize, Serialize};

@@ -6,8 +6,8 @@
 
 use std::ops::Deref;
 
+use basin_api::wire::{OutcomeJson, Verdict};
 use basin_archive::Archive;
-use basin_archive::wire::{OutcomeJson, Verdict};
 use basin_reading::{Bracket, Epoch};
 use serde::{Deserialize, Serialize};
 

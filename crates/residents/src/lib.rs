@@ -15,15 +15,17 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Acquire};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Acquire;
 
 use askama::Template;
 use axum::Router;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use basin_archive::{Archive, Refusal};
+use basin_archive::Archive;
 use basin_reading::ReachId;
+use basin_server::Refusal;
 use futures_util::future::join_all;
 use tokio::sync::watch;
 

@@ -2,8 +2,11 @@
 
 use std::fmt::Debug;
 
-use basin_archive::wire::{ErrorJson, EventJson, OutcomeJson, PageJson, ProofJson, ReachJson};
-use basin_archive::wire::{RosterJson, StatusJson, key_from_pem, key_to_pem};
+use basin_api::client::EventParser;
+use basin_api::wire::{
+    ErrorJson, EventJson, OutcomeJson, PageJson, ProofJson, ReachJson, RosterJson, StatusJson,
+    key_from_pem, key_to_pem,
+};
 use basin_node::Trace;
 use basin_protocol::log::Post;
 use basin_protocol::observer;
@@ -12,7 +15,6 @@ use basin_protocol::roster::{Amendment, Rosters};
 use basin_protocol::statement::{decode, encode};
 use basin_protocol::wire::Message;
 use basin_reading::{GroupKey, Outcome, ReachId, SignedPage};
-use basin_relay::client::EventParser;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

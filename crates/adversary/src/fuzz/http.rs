@@ -5,9 +5,10 @@ use std::sync::{LazyLock, mpsc};
 use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::http::Request;
-use basin_archive::wire::ErrorJson;
-use basin_archive::{Archive, Keyed, Limits, Server};
+use basin_api::wire::ErrorJson;
+use basin_archive::{Archive, Keyed};
 use basin_reading::Outcome;
+use basin_server::{Limits, Server};
 use tokio::runtime::{Builder, Runtime};
 use tower::ServiceExt;
 
@@ -32,7 +33,7 @@ fn api() -> anyhow::Result<(Runtime, Router)> {
             give.send(router).ok();
             Router::new()
         });
-    let _running = server.spawn(basin_archive::listen("127.0.0.1:0")?)?;
+    let _running = server.spawn(basin_server::listen("127.0.0.1:0")?)?;
     Ok((Builder::new_current_thread().enable_all().build()?, take.recv()?))
 }
 

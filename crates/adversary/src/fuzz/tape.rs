@@ -54,7 +54,7 @@ impl Tape {
             amendments: self.amendments.clone(),
             identity: self.identity.clone(),
             pinned_key: key,
-            pinned_mark: Some(basin_protocol::recovery::mark::blank()),
+            pinned_mark: Some(basin_protocol::restart::mark::blank()),
             saved: disk.values.clone(),
             entropy: Box::new(ChaCha20Rng::seed_from_u64(self.seed ^ now.monotonic_ms)),
             backfill_bytes_per_s: 20_000,

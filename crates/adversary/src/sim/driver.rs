@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::mem;
 
 use basin_protocol::machine::{Label, Publication, Severity};
-use basin_protocol::recovery::mark;
+use basin_protocol::restart::mark;
 use basin_protocol::statement::decode;
 use basin_protocol::{Action, Event, Role, Setup};
 use basin_reading::NodeKey;

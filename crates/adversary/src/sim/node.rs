@@ -124,7 +124,7 @@ impl Node {
             honest: true,
             disk: Disk::default(),
             pinned_key: None,
-            pinned_mark: (role == Role::Witness).then(basin_protocol::recovery::mark::blank),
+            pinned_mark: (role == Role::Witness).then(basin_protocol::restart::mark::blank),
             amendments: Vec::new(),
             has_left: false,
             blamed: BTreeMap::new(),

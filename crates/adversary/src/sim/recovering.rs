@@ -1,7 +1,7 @@
 //! The operator and the keepers, who do what `basin recover` does, with the same checks (O12-O14).
 
+use basin_protocol::disaster_recovery::{Consent, Draft, Evidence, Request, Wishes};
 use basin_protocol::orders::Order;
-use basin_protocol::resumption::{Consent, Draft, Evidence, Request, Wishes};
 use basin_protocol::roster::{Amendment, Approval};
 use basin_protocol::statement::{Signed, Statement, decode, encode};
 

@@ -11,7 +11,7 @@ use basin_adversary::sim::{Disk, Loss, NodeId, Plan, Role, World};
 use basin_protocol::log::{self, Deed, Post, SharingRef};
 use basin_protocol::machine::Ledger;
 use basin_protocol::orders::Order;
-use basin_protocol::recovery::mark;
+use basin_protocol::restart::mark;
 use basin_protocol::roster::Change;
 use basin_protocol::wire::Message;
 use basin_reading::{Epoch, Outcome, Page};

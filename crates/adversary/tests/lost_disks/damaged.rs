@@ -1,7 +1,7 @@
 //! Nobody lies. Two witnesses cannot read a reading that they have signed, and its other holders are off (C5).
 
 use basin_adversary::sim::{Disk, NodeId, Plan, Role, World};
-use basin_protocol::recovery::mark;
+use basin_protocol::restart::mark;
 use basin_reading::Epoch;
 
 use super::assert_none_is_denied;

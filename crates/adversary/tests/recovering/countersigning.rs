@@ -2,8 +2,8 @@
 
 use basin_adversary::sim::{Disk, Loss, SignedRecovery};
 use basin_protocol::Identity;
+use basin_protocol::disaster_recovery::{Consent, Evidence, Request};
 use basin_protocol::orders::Order;
-use basin_protocol::resumption::{Consent, Evidence, Request};
 use basin_protocol::roster::Change;
 use basin_protocol::statement::{Statement, encode};
 

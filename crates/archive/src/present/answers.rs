@@ -21,7 +21,7 @@ pub struct Answers {
 }
 
 #[derive(Clone)]
-pub(crate) struct Confirmed {
+pub struct Confirmed {
     /// The roster in force.
     pub roster: Arc<Roster>,
     /// Honest witnesses' clocks lie on both sides of it.

@@ -113,13 +113,13 @@ impl Archive {
     }
 
     /// What a quorum of witnesses confirms after this call, unless they take too long.
-    pub(crate) async fn confirm(&self) -> Option<Confirmed> {
+    pub async fn confirm(&self) -> Option<Confirmed> {
         self.confirm_open(Epoch::MAX).await
     }
 
     /// The same, but a server that has been in touch until now asks for longer. Its link may have stalled,
     /// or the round before may have waited for a further witness.
-    pub(crate) async fn confirm_patiently(&self) -> Option<Confirmed> {
+    pub async fn confirm_patiently(&self) -> Option<Confirmed> {
         if !self.rounds().is_in_touch.load(Acquire) {
             return self.confirm().await;
         }
@@ -149,7 +149,7 @@ impl Archive {
 
     /// Like [`Archive::confirm`], but while this epoch is in doubt it waits for the other witnesses too. One liar in
     /// a quorum can cast that doubt, and must gain no more by it than by silence.
-    pub(crate) async fn confirm_open(&self, coming: Epoch) -> Option<Confirmed> {
+    pub async fn confirm_open(&self, coming: Epoch) -> Option<Confirmed> {
         let (mut replies, mut best) = (self.ask(None, coming), None);
         let listen = async {
             while let Some(reply) = replies.recv().await {
@@ -161,7 +161,7 @@ impl Archive {
     }
 
     /// Whatever the witnesses answer to a client's nonce, be it too little to confirm anything.
-    pub(crate) async fn answers_to(&self, nonce: Nonce) -> Vec<SignedPresent> {
+    pub async fn answers_to(&self, nonce: Nonce) -> Vec<SignedPresent> {
         let reply = self.ask(Some(nonce), Epoch::MAX).recv().await;
         reply.map_or_else(Vec::new, |it| it.answers.by_way_of(&it.path))
     }
@@ -180,7 +180,7 @@ impl Archive {
     }
 
     /// However many clients ask, rounds begin `interval` apart in the long run.
-    pub(crate) async fn run_rounds(&self, interval: Duration) {
+    pub async fn run_rounds(&self, interval: Duration) {
         let (sender, mut queue) = mpsc::unbounded_channel();
         *lock(&self.rounds().questions) = Some(sender);
         let recheck = SLOWEST_RECHECK.min(Duration::from_millis(self.schedule().period_ms));

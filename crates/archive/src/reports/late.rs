@@ -7,12 +7,12 @@
 use std::path::Path;
 use std::sync::Mutex;
 
+use basin_api::wire::{LateCursor, LateReportsJson, ReportEventJson, ReportJson};
 use basin_reading::{Epoch, NodeKey, Signature, SignedReport};
 
 use super::ReportFiles;
 use crate::store::files::{at, list, path};
 use crate::store::lines;
-use crate::wire::{LateCursor, LateReportsJson, ReportEventJson, ReportJson};
 use crate::{Archive, StoreError, durable, lock, now_ms};
 
 const EXTENSION: &str = ".late";
@@ -82,7 +82,7 @@ impl Archive {
 
     /// The reports after the cursor, up to the end of one file. A cursor whose file is gone, as after a lost
     /// disk, counts from the start of the log.
-    pub(crate) fn late_reports(&self, cursor: LateCursor) -> Result<LateReportsJson, StoreError> {
+    pub fn late_reports(&self, cursor: LateCursor) -> Result<LateReportsJson, StoreError> {
         let generation = self.roster_at(Epoch::MAX).map_or(0, |it| it.generation);
         let mut answer = LateReportsJson { generation, next: cursor, reports: Vec::new() };
         let Some(dir) = self.report_files().map(ReportFiles::dir) else { return Ok(answer) };

@@ -14,12 +14,12 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, Mutex, OnceLock};
 
+use basin_api::wire::{OutcomeJson, ReportEventJson, ReportJson, ReportsJson};
 use basin_reading::{Epoch, Member, Outcome, Roster, Scale, SignedReport, SignedVoucher, bound_mm};
 use tokio::sync::{Notify, watch};
 
 pub use self::files::{Finding, ReportFiles};
 pub use self::spare::SPARE_REPORT_EPOCHS;
-use crate::wire::{OutcomeJson, ReportEventJson, ReportJson, ReportsJson};
 use crate::{Archive, StoreError, lock};
 
 /// So many epochs stay in memory.
@@ -152,7 +152,7 @@ impl Archive {
     }
 
     /// Returns once the reports that it holds now are durable, or the disk has refused them.
-    pub(crate) async fn reports_synced(&self) {
+    pub async fn reports_synced(&self) {
         let (held, mut turn) = (self.held_reports(), 0);
         let is_saved = lock(&held.recent).values().all(|it| it.saved == it.reports.len());
         if !self.is_a_relays()
@@ -168,7 +168,7 @@ impl Archive {
     }
 
     /// How many reports it holds of each of the newest epochs.
-    pub(crate) fn recent_report_counts(&self) -> BTreeMap<Epoch, usize> {
+    pub fn recent_report_counts(&self) -> BTreeMap<Epoch, usize> {
         let recent = lock(&self.held_reports().recent);
         recent.iter().map(|(epoch, it)| (*epoch, it.reports.len())).collect()
     }
@@ -184,7 +184,7 @@ impl Archive {
         place.map_or(Ok(()), |(files, roster)| files.write(epoch, &roster, reports))
     }
 
-    pub(crate) fn scale_at(&self, epoch: Epoch) -> Scale {
+    pub fn scale_at(&self, epoch: Epoch) -> Scale {
         self.roster_at(epoch).map(|it| it.annex.scale).unwrap_or_default()
     }
 
@@ -203,11 +203,7 @@ impl Archive {
     }
 
     /// `None` if none of the reports is of the epoch's roster. The caller adds the voucher.
-    pub(crate) fn reports_json(
-        &self,
-        epoch: Epoch,
-        reports: &[SignedReport],
-    ) -> Option<ReportsJson> {
+    pub fn reports_json(&self, epoch: Epoch, reports: &[SignedReport]) -> Option<ReportsJson> {
         let roster = self.roster_at(epoch)?;
         let json = |(station, report)| ReportJson::new(station, report, roster.annex.scale);
         let reports = Vec::from_iter(by_seat(&roster, reports).map(json));
@@ -238,7 +234,7 @@ fn by_seat<'a>(
 }
 
 /// One subscriber's place among the reports of the newest epochs.
-pub(crate) struct ReportCursor {
+pub struct ReportCursor {
     pub arrivals: watch::Receiver<()>,
     /// How many reports of each epoch it has been given.
     given: BTreeMap<(Epoch, Scale), usize>,

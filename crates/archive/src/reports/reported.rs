@@ -36,7 +36,7 @@ impl Archive {
         arrivals
     }
 
-    pub(crate) async fn until_reports_are_awaited(&self) {
+    pub async fn until_reports_are_awaited(&self) {
         while self.held_reports().arrivals.receiver_count() == 0 {
             self.held_reports().subscribed.notified().await;
         }

@@ -6,10 +6,10 @@
 use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
+use basin_api::wire::OutcomeJson;
 use basin_reading::{Datum, Epoch, Outcome, Reading, Scale};
 use tokio::time::sleep;
 
-use crate::wire::OutcomeJson;
 use crate::{Archive, RECENT_REPORT_EPOCHS, lock};
 
 const RETRY: Duration = Duration::from_millis(250);

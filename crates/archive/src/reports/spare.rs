@@ -4,10 +4,10 @@
 //! receipts of all relays do, and the witness asks for those itself. The server writes the files on the side.
 //! They are not synced, since each of the witnesses has them.
 
+use basin_api::wire::Copied;
 use basin_reading::Epoch;
 
 use super::{Keeper, late};
-use crate::wire::Copied;
 use crate::{Archive, StoreError, now_ms};
 
 /// So many epochs' reports stay though they are copied: a day at the usual period, and 37 MB for 30 stations.
@@ -26,11 +26,11 @@ impl Archive {
         }
     }
 
-    pub(crate) fn has_spare_reports(&self) -> bool {
+    pub fn has_spare_reports(&self) -> bool {
         self.report_files().is_some() && !self.is_a_relays()
     }
 
-    pub(crate) fn save_spare_reports(&self) -> Result<(), StoreError> {
+    pub fn save_spare_reports(&self) -> Result<(), StoreError> {
         let late = self.report_files().map_or(Ok(()), |files| self.save_late_reports(files));
         self.save_reports().and(late)
     }
@@ -70,7 +70,7 @@ impl Archive {
 
     /// Whether a witness of these reaches would fill its disk within a week, if nothing changed. Reports
     /// are no longer written once only the readings' reserve is left, so the disk is full for them then.
-    pub(crate) fn will_fill_the_disk<'a>(mut all: impl Iterator<Item = &'a Self> + Clone) -> bool {
+    pub fn will_fill_the_disk<'a>(mut all: impl Iterator<Item = &'a Self> + Clone) -> bool {
         let growth_bytes = |it: &Self| {
             let (week, held) =
                 (7 * DAY_MS / it.schedule().period_ms, it.age_of_the_oldest_reports());

@@ -5,11 +5,11 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::{fs, io};
 
+use basin_api::wire::VoucherJson;
 use basin_reading::{Epoch, GroupKey, SignedVoucher};
 
 use crate::durable::{self, PUBLIC_MODE};
 use crate::store::files::{self, at, may_pass};
-use crate::wire::VoucherJson;
 use crate::{StoreError, lock};
 
 const EXTENSION: &str = ".voucher";

@@ -1,22 +1,22 @@
 //! `basin set` and `basin move`: rosters that keep their members.
 
 use anyhow::{Result, ensure};
+use basin_api::wire::StatusJson;
 use basin_cluster::{Address, Moved, Role, relocate};
 use basin_node::CharterFile;
 use basin_node::config::text::parse_proved_key;
 use basin_protocol::roster::Change;
 use basin_reading::{Member, NodeKey, ReachId, Roster};
-use basin_relay::wire::StatusJson;
 use futures_util::future::join_all;
 
-use super::courier::{Courier, in_each};
-use super::hearsay::{Answer, Hearsay};
 use super::newcomers::start;
 use super::office::{Office, OfficeArgs};
 use super::request::{Action, Request};
 use super::sheet;
-use crate::init::Tolerance;
-use crate::system::note;
+use super::unverified_status::{Answer, Hearsay};
+use super::witness_client::{Courier, in_each};
+use crate::shared::settings::Tolerance;
+use crate::shared::system::note;
 
 /// Whatever is not given stays as it is.
 #[derive(clap::Args)]

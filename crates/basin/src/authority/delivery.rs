@@ -10,14 +10,14 @@ use basin_protocol::orders::{List, Order, StepState, Wait};
 use basin_protocol::roster::{Amendment, Basis};
 use basin_protocol::statement::Signed;
 
-use super::courier::Courier;
 use super::draft::displaces;
 use super::effects::tell_of_old_shares;
-use super::hearsay::Hearsay;
 use super::patience::ERASURE_PATIENCE;
+use super::unverified_status::Hearsay;
+use super::witness_client::Courier;
 use super::words;
-use crate::show;
-use crate::system::note;
+use crate::shared::show;
+use crate::shared::system::note;
 
 /// A wait that ends sooner is not worth a line.
 const QUIET: Duration = Duration::from_secs(2);

@@ -10,10 +10,10 @@ use basin_protocol::roster::Change;
 use basin_reading::Member;
 use futures_util::future::join_all;
 
-use super::courier::Courier;
 use super::patience::{ERASURE_PATIENCE, STRAGGLER_PATIENCE};
 use super::register::Register;
-use crate::system::note;
+use super::witness_client::Courier;
+use crate::shared::system::note;
 
 /// A sharing that waits for stations that are away is made within so long.
 const SHARING_PATIENCE: Duration = Duration::from_secs(10);

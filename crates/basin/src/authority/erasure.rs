@@ -9,11 +9,11 @@ use basin_protocol::log::{SharingRef, State};
 use basin_protocol::roster::{EntryId, Rosters};
 use basin_reading::NodeKey;
 
-use super::courier::Courier;
 use super::effects::{see_through, tell_of_old_shares};
 use super::patience::{ERASURE_PATIENCE, STRAGGLER_PATIENCE};
 use super::proofs::Proofs;
-use crate::system::note;
+use super::witness_client::Courier;
+use crate::shared::system::note;
 
 /// Liars can have one sharing made after another, so that wait needs an end.
 const RESHARING_PATIENCE: Duration = Duration::from_secs(60);

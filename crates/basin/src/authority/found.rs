@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
+use basin_api::wire::StatusJson;
 use basin_protocol::Identity;
 use basin_protocol::orders::Order;
 use basin_protocol::report::KeyReport;
@@ -13,12 +14,11 @@ use basin_protocol::roster::Waiver;
 use basin_protocol::seats::Seats;
 use basin_protocol::statement::Signed;
 use basin_reading::{ReachId, Roster};
-use basin_relay::wire::StatusJson;
 
-use super::courier::Courier;
 use super::office::{Office, OfficeArgs};
 use super::register::Register;
-use crate::system::note;
+use super::witness_client::Courier;
+use crate::shared::system::note;
 
 #[derive(clap::Args)]
 pub struct Args {

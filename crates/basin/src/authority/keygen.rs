@@ -10,7 +10,7 @@ use basin_protocol::Identity;
 use basin_reading::{Member, NodeKey};
 
 use super::key::{load_authority, new_passphrase};
-use crate::system::say;
+use crate::shared::system::say;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -6,7 +6,7 @@
 //! 1. **Plan.** A [`sheet`] or a command's options give [`request`]s. [`routing`] finds their reaches,
 //!    and [`draft`] makes each reach's list, from its [`register`] of rosters and its [`standing`].
 //! 2. **Sign.** The lists pass the [`checks`], are shown in [`words`], and go to the [`signer`].
-//! 3. **Send.** A [`delivery`] follows each list through a [`courier`], and then its [`effects`].
+//! 3. **Send.** A [`delivery`] follows each list through a [`witness_client`], and then its [`effects`].
 //!
 //! `plan` and `order` do that on different machines, with a [`bundle`] between them. `swap`, `set`,
 //! `move` and `retire` do it in one go, in the [`office`] of a basin that lies in one directory.
@@ -15,16 +15,13 @@ pub mod amend;
 pub mod bundle;
 pub mod calibrations;
 pub mod checks;
-pub mod courier;
 mod delivery;
 mod draft;
 mod effects;
 mod erasure;
 #[cfg(test)]
 pub mod fixture;
-mod foresight;
 pub mod found;
-pub mod hearsay;
 pub mod key;
 pub mod keygen;
 mod newcomers;
@@ -47,4 +44,7 @@ pub mod stages;
 mod standing;
 mod succession;
 pub mod swap;
+mod swap_precheck;
+pub mod unverified_status;
+pub mod witness_client;
 mod words;

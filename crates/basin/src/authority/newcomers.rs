@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use basin_cluster::{Launch, Layout, Manifest, Plan, newcomer, pack_newcomer};
 
-use super::courier::Courier;
 use super::request::{Action, Newcomer, Request, at_line};
-use crate::system::note;
-use crate::up;
+use super::witness_client::Courier;
+use crate::shared::launch::launch;
+use crate::shared::system::note;
 
 /// Puts an entry in the place of each newcomer that the requests only name. Returns what the operator
 /// must do for those that are to run on another machine, the first time that they are asked for.
@@ -69,5 +69,5 @@ pub fn provide(
 /// Starts these processes on this machine, unless they are running.
 pub fn start(layout: &Layout, names: Vec<String>) -> Result<()> {
     let liars = Manifest::load(layout).map(|it| it.liars()).unwrap_or_default();
-    basin_cluster::up(layout, &Launch { names: Some(names), ..up::launch(liars)? })?.check()
+    basin_cluster::up(layout, &Launch { names: Some(names), ..launch(liars)? })?.check()
 }

@@ -12,15 +12,15 @@ use basin_protocol::statement::Signed;
 
 use super::bundle::{Bundle, Chain};
 use super::checks::check;
-use super::courier::{Courier, in_turn};
 use super::delivery::Delivery;
 use super::effects::warn_of_other_reaches;
 use super::erasure::conclude;
 use super::key::load_authority;
 use super::register::Register;
 use super::signer::{Numbers, Signer};
+use super::witness_client::{Courier, in_turn};
 use super::{found, recover, single, succession, words};
-use crate::system::{block_on, note, say};
+use crate::shared::system::{block_on, note, say};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

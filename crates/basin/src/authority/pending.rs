@@ -1,14 +1,14 @@
 //! For `basin status` and `basin fleet`: the orders that a reach has yet to carry out, and its vacant seats.
 
+use basin_api::wire::StatusJson;
 use basin_protocol::health::HealthReport;
 use basin_protocol::orders::StepState;
 use basin_protocol::roster::{Change, Rosters};
-use basin_relay::wire::StatusJson;
 
-use super::hearsay::{Answer, Hearsay};
 use super::register::Register;
+use super::unverified_status::{Answer, Hearsay};
 use super::words;
-use crate::show;
+use crate::shared::show;
 
 /// `views` are the answers of servers, by name. Only the witnesses' count.
 pub fn lines<'a>(

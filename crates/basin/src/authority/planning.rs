@@ -9,18 +9,18 @@ use basin_protocol::orders::List;
 
 use super::bundle::{Bundle, Chain};
 use super::checks::check;
-use super::courier::{Courier, in_each};
 use super::draft::{Draft, draft};
-use super::foresight::obstacle;
 use super::register::Register;
 use super::request::Request;
 use super::routing::route;
 use super::sheet::{self, Identities};
 use super::stages::{Excused, Prospect};
 use super::standing::Standing;
+use super::swap_precheck::obstacle;
+use super::witness_client::{Courier, in_each};
 use super::{newcomers, rebuilding, succession, words};
-use crate::joining::missing::warn_of_missing_reaches;
-use crate::system::{note, say};
+use crate::shared::missing_reaches::warn_of_missing_reaches;
+use crate::shared::system::{note, say};
 
 const HOUR_MS: u64 = 60 * 60 * 1000;
 

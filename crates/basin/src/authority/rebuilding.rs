@@ -14,7 +14,7 @@ use super::register::Register;
 use super::request::Request;
 use super::standing::Standing;
 use super::words;
-use crate::system::note;
+use crate::shared::system::note;
 
 /// The `value` of a `rebuild` row, by which the operator accepts the risk of the lost disk.
 pub const OPERATORS_WORD: &str = "despite-lost-disk";

@@ -16,8 +16,8 @@ use basin_reading::{Member, Position};
 
 use super::rebuilding::OPERATORS_WORD;
 use super::request::{Action, Newcomer, Request};
-use crate::init::Tolerance;
-use crate::joining::desk::confirmed_dir;
+use crate::shared::desk_files::confirmed_dir;
+use crate::shared::settings::Tolerance;
 
 const COLUMNS: [&str; 8] = ["action", "reach", "out", "in", "name", "value", "guarded", "without"];
 /// These are for people. Any other column may be a slip for one that matters, and is refused.

@@ -17,7 +17,7 @@ use super::draft::NUMBERS_SKIPPED;
 use super::key::load_authority;
 use super::rebuilding;
 use super::register::Register;
-use crate::system::note;
+use crate::shared::system::note;
 
 pub struct Signer {
     pub authority: Identity,

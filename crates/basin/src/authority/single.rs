@@ -24,7 +24,7 @@ use super::standing::Standing;
 use super::succession::Succession;
 use super::swap::{Guarded, NewTable};
 use super::words;
-use crate::system::{note, now_ms};
+use crate::shared::system::{note, now_ms};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

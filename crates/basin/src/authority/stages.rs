@@ -6,17 +6,17 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use basin_api::client::{Client, ClientError};
 use basin_protocol::roster::{Calibration, Rosters};
 use basin_reading::{Datum, Epoch, NodeKey, ReachId};
-use basin_relay::client::{Client, ClientError};
 use basin_residents::{DatumStages, StagesByDatum};
 use futures_util::future::join_all;
 
 use super::draft::Draft;
-use crate::fleet::relays::Relay;
-use crate::show;
-use crate::source::REQUEST_TIMEOUT;
-use crate::system::note;
+use crate::shared::relays::Relay;
+use crate::shared::show;
+use crate::shared::source::REQUEST_TIMEOUT;
+use crate::shared::system::note;
 
 #[derive(clap::Args, Default)]
 pub struct Excused {

@@ -13,7 +13,7 @@ use basin_reading::NodeKey;
 
 use super::draft::leaver;
 use super::register::Register;
-use crate::fleet;
+use crate::operate::fleet;
 
 #[derive(Clone, Default)]
 pub struct Standing {

@@ -9,12 +9,12 @@ use basin_protocol::orders::{List, Step};
 use basin_protocol::roster::{Change, EntryId};
 use serde::{Deserialize, Serialize};
 
-use super::courier::Courier;
 use super::draft::displaces;
 use super::register::Register;
 use super::standing::Standing;
+use super::witness_client::Courier;
 use super::{calibrations, words};
-use crate::system::note;
+use crate::shared::system::note;
 
 /// A `cancel` row is meant for lists that are still to be sent too.
 const ALL_LISTS: u64 = u64::MAX;

@@ -13,7 +13,7 @@ use super::request::{Action, Newcomer, Request};
 use super::retire::Absent;
 use super::sheet::{self, Identities};
 use super::stages::Excused;
-use crate::system::note;
+use crate::shared::system::note;
 
 #[derive(clap::Args)]
 pub struct Args {

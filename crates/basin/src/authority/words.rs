@@ -7,9 +7,9 @@ use basin_reading::NodeKey;
 use super::register::Register;
 use super::succession::Succession;
 use super::{calibrations, rebuilding};
-use crate::init::Tolerance;
-use crate::joining::fingerprint;
-use crate::show;
+use crate::shared::desk_files::fingerprint;
+use crate::shared::settings::Tolerance;
+use crate::shared::show;
 
 /// Of members, former members and this list's newcomers.
 pub fn names<'a>(

@@ -8,22 +8,22 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
+use basin_api::client::Client;
+use basin_api::wire::ReachJson;
 use basin_node::config::read_toml;
 use basin_node::config::text::node_key;
 use basin_node::keys::{pin_path, was_listed};
 use basin_node::{Application, CharterFile, Charters, StationConfig, WitnessConfig};
 use basin_protocol::roster::Rosters;
 use basin_reading::{Member, NodeKey};
-use basin_relay::client::Client;
-use basin_relay::wire::ReachJson;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use tracing::{info, warn};
 
 use super::reach_of;
-use crate::source::rosters_of;
-use crate::system::block_on;
+use crate::shared::source::rosters_of;
+use crate::shared::system::block_on;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// The pause between two tries doubles from this, since a station may wait for days on a metered link.

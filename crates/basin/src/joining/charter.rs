@@ -8,14 +8,15 @@ use basin_cluster::{Blueprint, Timing};
 use basin_node::{CharterFile, MemberEntry};
 use basin_reading::{Member, ReachId, Roster, WitnessQuorum};
 
-use super::{desk, fingerprint, reach_of};
+use super::{desk, reach_of};
 use crate::authority::checks::{check_addresses, warn_of_tolerance};
 use crate::authority::key::load_authority;
 use crate::authority::order::is_confirmed;
 use crate::authority::register::Register;
-use crate::init::{Tolerance, warn_of_weak_settings};
-use crate::show;
-use crate::system::{note, say};
+use crate::shared::desk_files::fingerprint;
+use crate::shared::settings::{Tolerance, warn_of_weak_settings};
+use crate::shared::show;
+use crate::shared::system::{note, say};
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -7,8 +7,8 @@ use basin_cluster::{Address, Role};
 use basin_node::config::{SecondLink, read_toml, write_toml};
 use toml::{Table, Value, toml};
 
-use super::enrolment::Enrolment;
 use super::reach_of;
+use crate::shared::desk_files::Enrolment;
 
 /// What only the site can say.
 #[derive(clap::Args)]

@@ -6,20 +6,19 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use basin_api::client::Client;
 use basin_node::config::{read_toml, write_toml};
-use basin_node::table;
-use basin_node::{Application, MemberEntry};
+use basin_node::{Application, MemberEntry, table};
 use basin_reading::Member;
-use basin_relay::client::Client;
 use futures_util::future::join_all;
 use serde_json::json;
 
-use super::enrolment::Enrolment;
-use super::{FINGERPRINT_DIGITS, fingerprint, parse_name};
+use super::parse_name;
 use crate::authority::register::Register;
 use crate::authority::sheet::read_entry;
-use crate::show;
-use crate::system::{note, say};
+use crate::shared::desk_files::{Enrolment, FINGERPRINT_DIGITS, confirmed_dir, fingerprint};
+use crate::shared::show;
+use crate::shared::system::{note, say};
 
 /// A full list takes two seconds of a small witness's allowance.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -43,11 +42,6 @@ pub struct ConfirmArgs {
     /// A file with one such line for each site, or a CSV file with the header `name,fingerprint`
     #[arg(long, value_name = "FILE", conflicts_with = "sites")]
     list: Option<PathBuf>,
-}
-
-/// Where the desk keeps the entries that it has confirmed.
-pub fn confirmed_dir(desk: &Path) -> PathBuf {
-    desk.join("confirmed")
 }
 
 /// Every entry that the desk has confirmed, by name.

@@ -1,4 +1,4 @@
-//! `basin enrol`, and its file: all that a new site must be told of the basin.
+//! `basin enrol`, which writes all that a new site must be told of the basin.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -6,22 +6,21 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use basin_api::wire::{Encoded, key_to_pem};
 use basin_cluster::{Address, Layout};
+use basin_node::CharterFile;
 use basin_node::config::read_toml;
-use basin_node::config::text::{node_key, parse_proved_key};
+use basin_node::config::text::parse_proved_key;
 use basin_node::files::{self, PRIVATE_MODE};
 use basin_node::keys::{load_pin, save_pin};
-use basin_node::{Application, CharterFile};
-use basin_protocol::roster::Rosters;
-use basin_protocol::statement::{decode, encode};
-use basin_reading::{GroupKey, Member, NodeKey, Roster};
-use basin_relay::wire::{Encoded, key_from_pem, key_to_pem};
-use serde::{Deserialize, Serialize};
+use basin_protocol::statement::encode;
+use basin_reading::{NodeKey, Roster};
 
-use crate::authority::courier::{Courier, in_each};
 use crate::authority::register::Register;
-use crate::joining::missing::warn_of_missing_reaches;
-use crate::system::{note, say};
+use crate::authority::witness_client::{Courier, in_each};
+use crate::shared::desk_files::{Enrolment, Reach};
+use crate::shared::missing_reaches::warn_of_missing_reaches;
+use crate::shared::system::{note, say};
 
 const HEADING: &str = "# Written by `basin enrol`. Give it to a new site, for `basin join`.\n";
 
@@ -40,43 +39,7 @@ pub struct Args {
     relays: Vec<Address>,
 }
 
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Enrolment {
-    #[serde(with = "node_key")]
-    pub authority: NodeKey,
-    /// Whoever has it can get onto the desk's list, and no further.
-    token: String,
-    pub witnesses: BTreeSet<String>,
-    pub relays: BTreeSet<String>,
-    pub reaches: Vec<Reach>,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Reach {
-    /// In PEM, once the reach has made it.
-    key: Option<String>,
-    amendments: Vec<Encoded>,
-    pub charter: CharterFile,
-}
-
 impl Enrolment {
-    pub fn path_in(desk: &Path) -> PathBuf {
-        desk.join(Layout::ENROLMENT)
-    }
-
-    pub fn application(&self, member: Member) -> Application {
-        Application::new(&self.token, member)
-    }
-
-    /// By that a witness keeps this enrolment's sites on its list, whatever strangers send.
-    pub fn leave_token_beside(&self, identity: &Path) -> Result<()> {
-        let path = Application::token_path(identity);
-        files::replace(&path, self.token.as_bytes(), PRIVATE_MODE)
-            .with_context(|| format!("cannot write {}", path.display()))
-    }
-
     fn has(&self, register: &Register) -> bool {
         self.reaches.iter().any(|it| it.is_of(register))
     }
@@ -110,18 +73,6 @@ impl Enrolment {
 }
 
 impl Reach {
-    pub fn rosters(&self) -> Result<Rosters> {
-        let mut rosters = Rosters::new(self.charter.roster()?, 0);
-        for Encoded(bytes) in &self.amendments {
-            rosters.restore(&decode(bytes).ok().context("a roster is damaged")?, 0)?;
-        }
-        Ok(rosters)
-    }
-
-    pub fn key(&self) -> Result<Option<GroupKey>> {
-        self.key.as_ref().map(|it| key_from_pem(it).context("the key is damaged")).transpose()
-    }
-
     fn is_of(&self, register: &Register) -> bool {
         Roster::from(self.charter.clone()) == ***register.rosters().charter()
     }

@@ -11,22 +11,12 @@ pub mod charter;
 mod configuration;
 pub mod desk;
 pub mod enrolment;
-pub mod missing;
 pub mod sandbox;
 mod service;
 pub mod site;
 
 use anyhow::{Result, ensure};
-use basin_protocol::statement::Digest;
-use basin_reading::{Member, ReachId};
-
-const FINGERPRINT_DIGITS: usize = 20;
-
-/// Eighty bits that cover the name, the key and the addresses, in groups that can be read aloud.
-pub fn fingerprint(member: &Member) -> String {
-    let digest = Digest::of("fingerprint", member).0;
-    Vec::from_iter(digest[..FINGERPRINT_DIGITS / 2].chunks(2).map(hex::encode)).join("-")
-}
+use basin_reading::ReachId;
 
 /// A site's name is also that of files and of a systemd instance.
 fn parse_name(text: &str) -> Result<String> {

@@ -6,7 +6,7 @@ use std::process::Command;
 use anyhow::{Context, Result, bail};
 use basin_node::SensorConfig;
 
-use crate::system::run_program;
+use crate::shared::system::run_program;
 
 /// Where the units look.
 pub const NODES: &str = "/var/lib/basin/nodes";

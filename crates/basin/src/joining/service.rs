@@ -13,7 +13,7 @@ use basin_node::StationConfig;
 use basin_node::config::read_toml;
 
 use super::sandbox::{self, NODES};
-use crate::system::{note, run_program};
+use crate::shared::system::{note, run_program};
 
 /// A process that cannot have its port or its files has ended by then.
 const FIRST_MOMENTS: Duration = Duration::from_secs(1);

@@ -14,12 +14,12 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 
 use super::applicant::Applicant;
 use super::configuration::Options;
-use super::enrolment::{Enrolment, Reach};
 use super::service::Service;
-use super::{fingerprint, parse_name, reach_of};
+use super::{parse_name, reach_of};
 use crate::authority::register::Register;
-use crate::check;
-use crate::system::{note, say};
+use crate::operate::check;
+use crate::shared::desk_files::{Enrolment, Reach, fingerprint};
+use crate::shared::system::{note, say};
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -9,19 +9,19 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use basin_api::client::Client;
 use basin_archive::Archive;
 use basin_cluster::Role;
 use basin_node::{OpenReach, Upkeep};
 use basin_reading::Roster;
 use basin_reading::warning::Warning;
-use basin_relay::client::Client;
 use tokio::time::sleep;
 
 use super::programs::NEXT;
 use super::shortest_period;
-use crate::source::follow_rosters;
-use crate::system::now_ms;
-use crate::versions::Spoken;
+use crate::shared::source::follow_rosters;
+use crate::shared::system::now_ms;
+use crate::shared::versions::Spoken;
 
 /// The witnesses change within this of each other, if their clocks agree.
 const DATE_PAUSE: Duration = Duration::from_millis(50);

@@ -13,12 +13,12 @@ use std::time::Duration;
 use std::{process, thread};
 
 use anyhow::Result;
+use basin_api::client::Client;
 use basin_cluster::Role;
 use basin_node::Upkeep;
-use basin_relay::client::Client;
 
 pub use self::programs::Programs;
-use crate::system::block_on;
+use crate::shared::system::block_on;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 

@@ -9,16 +9,16 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use basin_api::client::Client;
+use basin_api::wire::PageJson;
 use basin_node::{OpenReach, Upkeep};
 use basin_reading::{Epoch, Member, SignedPage};
-use basin_relay::client::Client;
-use basin_relay::wire::PageJson;
 use futures_util::future::join_all;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
-use crate::authority::hearsay::Answer;
-use crate::system::now_ms;
+use crate::authority::unverified_status::Answer;
+use crate::shared::system::now_ms;
 
 /// The pause between two rounds doubles from the first to the longest, so a new limit is applied soon
 /// after the start.

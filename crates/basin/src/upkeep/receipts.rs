@@ -9,14 +9,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use basin_api::client::Client;
+use basin_api::wire::text::Text;
+use basin_api::wire::{Copied, ReceiptJson};
 use basin_node::config::{WitnessConfig, read_toml, write_toml};
 use basin_node::{OpenReach, Upkeep};
 use basin_reading::Nonce;
 use basin_reading::warning::Warning;
-use basin_relay::client::Client;
 use basin_relay::receipts::Question;
-use basin_relay::wire::text::Text;
-use basin_relay::wire::{Copied, ReceiptJson};
 use futures_util::future::join_all;
 use tokio::time::sleep;
 use tracing::warn;

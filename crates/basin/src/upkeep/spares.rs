@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
+use basin_api::client::Client;
 use basin_node::Upkeep;
-use basin_relay::client::Client;
 use tokio::time::sleep;
 use tracing::debug;
 
 use super::shortest_period;
-use crate::system::now_ms;
+use crate::shared::system::now_ms;
 
 /// A witness that is away is asked again after so many.
 const PAUSE_PERIODS: u32 = 12;

@@ -1,6 +1,6 @@
 use std::ops::Range;
 
-use basin_archive::wire::ReportJson;
+use basin_api::wire::ReportJson;
 use basin_reading::{ReachId, Report, Signature};
 use ed25519_dalek::{Signer, SigningKey};
 

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use std::{mem, thread};
 
 use anyhow::{Result, ensure};
+use basin_api::wire::ReachJson;
 use basin_archive::Archive;
-use basin_archive::wire::ReachJson;
 use basin_protocol::roster::Rosters;
 use basin_reading::warning::Warning;
 use basin_reading::{Epoch, GroupKey, ReachId, Schedule};

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use basin_archive::metrics::{self, Sample};
+use basin_api::Sample;
 use basin_archive::{Archive, DiskSpace};
 use basin_protocol::health::{HealthReport, State, Text, Vitals, safe_margin};
 use basin_protocol::statement::{Signed, decode};
 use basin_reading::warning::Warning;
 use basin_reading::{Roster, Schedule};
+use basin_server::metrics;
 use basin_transport::Counters;
 
 const MB: u32 = 1_000_000;

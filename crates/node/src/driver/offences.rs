@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use basin_archive::metrics::Sample;
+use basin_api::Sample;
 use basin_protocol::machine::Peer;
 use basin_protocol::offence::Offence;
 use basin_reading::{NodeKey, ReachId};

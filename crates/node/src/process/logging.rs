@@ -44,7 +44,7 @@ pub fn start_logging() {
         return;
     }
     let log = LOG.get_or_init(|| log);
-    let writer = thread::Builder::new().name("log".into()).stack_size(basin_archive::STACK_BYTES);
+    let writer = thread::Builder::new().name("log".into()).stack_size(basin_server::STACK_BYTES);
     writer.spawn(|| log.keep_writing(io::stderr())).expect("a new process can start a thread");
     // The usual hook would wait for the log, and so keep a process alive that has to end.
     panic::set_hook(Box::new(|panic| {

@@ -22,19 +22,18 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use basin_protocol::log::PART_PREFIX;
 use basin_protocol::machine::Label;
-use basin_protocol::recovery::mark::blank;
+use basin_protocol::restart::mark::blank;
 use basin_reading::warning::Warning;
-use zeroize::Zeroizing;
-
-use crate::files;
 pub use disk::{Disk, Write};
 use journal::Journal;
 pub(crate) use mark::MarkFile;
 use parts::Parts;
 use secrets::Secrets;
-use spares::Spares;
-use spares::brings_back_shares;
 pub(crate) use spares::spare_head;
+use spares::{Spares, brings_back_shares};
+use zeroize::Zeroizing;
+
+use crate::files;
 
 pub type Saved = BTreeMap<Label, Zeroizing<Vec<u8>>>;
 

@@ -10,7 +10,7 @@ use crate::history::{Outcomes, WINDOW_BYTES, WINDOW_EPOCHS};
 use crate::log::{Name, Post};
 use crate::machine::{Action, MAX_MESSAGE_BYTES, Severity};
 use crate::offence::Offence;
-use crate::recovery::Forgotten;
+use crate::restart::Forgotten;
 use crate::statement::encode;
 use crate::station::Station;
 use crate::verdict::Verdict;

@@ -8,7 +8,7 @@ use super::{Node, Turn, status};
 use crate::consensus::Span;
 use crate::health::{HealthReport, Teller, Vitals, Watch};
 use crate::orders::StepState;
-use crate::recovery::Slots;
+use crate::restart::Slots;
 use crate::statement::{Signed, encode};
 use crate::wire::Message;
 

@@ -7,7 +7,7 @@ use super::{Node, Turn, of_log};
 use crate::enactment::Review;
 use crate::log::Post;
 use crate::orders::{BadList, List, Order, Ready};
-use crate::recovery::Slots;
+use crate::restart::Slots;
 use crate::roster::{BadRoster, Change, Waiver};
 use crate::statement::{Signed, decode};
 use crate::view::{Knowledge, View};

@@ -5,11 +5,11 @@ use basin_reading::{NodeKey, Page};
 
 use super::{Node, Turn, of_log};
 use crate::consensus::Settled;
+use crate::disaster_recovery::{Answer, Question, Request, judge};
 use crate::history::is_of_a_dropped_roster;
 use crate::log::Post;
 use crate::machine::{Action, Severity};
 use crate::offence::Offence;
-use crate::resumption::{Answer, Question, Request, judge};
 use crate::roster::Recovery;
 use crate::statement::{Signed, decode};
 use crate::station::Station;

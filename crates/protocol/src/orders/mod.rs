@@ -30,6 +30,6 @@ pub enum Order {
     List(Signed<List>),
     /// Signed by the charter's authority, in the charter's scope.
     Found(Signed<Waiver>),
-    /// An encoded [`Request`](crate::resumption::Request) of `basin recover`.
+    /// An encoded [`Request`](crate::disaster_recovery::Request) of `basin recover`.
     Recover(Vec<u8>),
 }

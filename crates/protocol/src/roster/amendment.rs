@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+pub use basin_reading::MAX_STATIONS;
 use basin_reading::{Epoch, Member, NodeKey, Roster, Settings};
 use serde::{Deserialize, Serialize};
 
@@ -10,9 +11,6 @@ use super::{BadRecovery, Bequest, Calibration, Gauge, Recovery, Table};
 use crate::identity::is_weak;
 use crate::seats::Seats;
 use crate::statement::{Digest, Statement};
-
-/// The largest reach: a set of seats is one 64-bit word.
-pub const MAX_STATIONS: usize = 64;
 /// Below this, no station may be faulty.
 pub const MIN_STATIONS: usize = 3;
 pub const MAX_WITNESSES: usize = 16;

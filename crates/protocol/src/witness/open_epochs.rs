@@ -14,7 +14,7 @@ use crate::agreement::{Choosing, Context, Gathering, Grounded, Instance, Leftove
 use crate::consensus::{Line, Span};
 use crate::enactment::scale_in_doubt_from;
 use crate::offence::Offence;
-use crate::recovery::Slots;
+use crate::restart::Slots;
 use crate::seats::{Seat, Seats};
 use crate::verdict::Verdict;
 use crate::view::{Effect, View};

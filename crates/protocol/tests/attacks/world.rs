@@ -157,7 +157,7 @@ impl World {
             amendments: Vec::new(),
             identity: Arc::clone(&self.identities[number]),
             pinned_key: None,
-            pinned_mark: Some(basin_protocol::recovery::mark::blank()),
+            pinned_mark: Some(basin_protocol::restart::mark::blank()),
             saved: self.hosts[number].disk.clone(),
             entropy: Box::new(ChaCha20Rng::seed_from_u64(self.now_ms - START_MS + number as u64)),
             backfill_bytes_per_s: 0,

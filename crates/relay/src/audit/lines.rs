@@ -3,8 +3,8 @@
 use std::io::{self, BufRead, Read};
 use std::ops::Range;
 
-use basin_archive::wire::text::Text;
-use basin_archive::wire::{DatumName, OutcomeJson, PageJson};
+use basin_api::wire::text::Text;
+use basin_api::wire::{DatumName, OutcomeJson, PageJson};
 use basin_reading::{GroupKey, Page, Reading, SignedPage, SignedReading};
 use serde::Deserialize;
 use serde_json::Value;

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use basin_api::client::Client;
 use basin_reading::Epoch;
 use futures_util::FutureExt;
 use futures_util::future::RemoteHandle;
@@ -16,7 +17,6 @@ use tokio::time::{Instant, timeout};
 use super::stretch::{Lines, Stretch};
 use super::{Export, PATIENCE, REQUEST_TIMEOUT};
 use crate::Verifier;
-use crate::client::Client;
 use crate::in_order::jobs_at_once;
 
 /// A stretch that takes longer shows that the link or the server is full. To ask for more at once

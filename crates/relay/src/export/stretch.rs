@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use basin_archive::wire::{DatumName, OutcomeJson, PageJson, Verdict};
+use basin_api::wire::{DatumName, OutcomeJson, PageJson, Verdict};
 use basin_reading::{Epoch, Outcome, Page, SignedPage};
 use serde::Serialize;
 

@@ -5,15 +5,16 @@ use std::time::Duration;
 
 use axum::extract::Request as Question;
 use axum::middleware::Next;
-use basin_archive::wire::{
+use basin_api::client::{Answer, ClientError, Events};
+use basin_api::wire::{
     Encoded, ErrorJson, EventJson, OutcomeJson, PageJson, ProofJson, RosterJson, StatusJson,
     Verdict, key_from_pem,
 };
-use basin_archive::{Limits, Request, Status};
+use basin_archive::Status;
 use basin_protocol::roster::Change;
 use basin_protocol::statement::encode;
 use basin_reading::{Epoch, Outcome, Schedule};
-use basin_relay::client::{Answer, ClientError, Events};
+use basin_server::{Limits, Request};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
@@ -410,9 +411,7 @@ async fn health_status_and_metrics_follow_the_owner() {
     node.record(&[(group.now() - 2, Outcome::Missed), group.reading(group.now() - 1)]);
     node.archive.publish_status(Status {
         caught_up: true,
-        samples: vec![
-            [basin_archive::metrics::Sample::new("sent_total", 5).of("lane", "bulk")].into(),
-        ],
+        samples: vec![[basin_api::Sample::new("sent_total", 5).of("lane", "bulk")].into()],
         documents: [("scorecard", "[1]".into())].into(),
         ..Status::default()
     });
@@ -445,7 +444,7 @@ async fn idle_connections_neither_lock_clients_out_nor_cut_streams() {
 #[tokio::test]
 async fn a_browser_whose_stream_is_refused_is_told_to_retry_and_other_clients_get_the_status() {
     let mut node = keyed_node(&Group::unhurried(), 0);
-    let busy = axum::routing::get(async || basin_archive::Refusal::unavailable("busy"));
+    let busy = axum::routing::get(async || basin_server::Refusal::unavailable("busy"));
     let busy = axum::Router::new().route("/busy/stream", busy);
     node.serve_with(Limits::node(1), |server| server.routes(busy));
     let browser = "Accept: text/event-stream\r\nUser-Agent: Mozilla/5.0";

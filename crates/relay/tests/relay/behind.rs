@@ -2,16 +2,18 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
-use basin_archive::wire::{Encoded, EventJson, ProofJson};
-use basin_archive::{Archive, Keyed, Limits, Server, Status, listen, now_ms};
+use basin_api::wire::{Encoded, EventJson, ProofJson};
+use basin_archive::{Archive, Keyed, Status, now_ms};
 use basin_protocol::roster::Change;
 use basin_reading::ReachId;
 use basin_relay::leaver::keep_whole;
+use basin_server::{Limits, Server, listen};
 use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
 use tempfile::TempDir;
@@ -214,7 +216,7 @@ async fn a_leaver_whose_witnesses_are_all_gone_gets_the_rosters_from_its_relays(
 #[tokio::test]
 async fn a_relay_with_a_wrong_key_pinned_is_behind_and_names_the_file() {
     let mut rig = Rig::new(Group::unhurried(), 0);
-    let wrong = basin_archive::wire::key_to_pem(&rig.group.impostor().key());
+    let wrong = basin_api::wire::key_to_pem(&rig.group.impostor().key());
     std::fs::create_dir(&rig.config.pin_dir).unwrap();
     std::fs::write(rig.config.pin_dir.join("r07.pem"), wrong).unwrap();
     rig.start(0..4);

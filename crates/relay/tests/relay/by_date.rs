@@ -1,10 +1,10 @@
 //! History is asked for by date.
 
-use basin_archive::Limits;
+use basin_api::wire::OutcomeJson;
 use basin_archive::dates::timestamp;
-use basin_archive::wire::OutcomeJson;
 use basin_reading::{Epoch, Outcome, Schedule};
 use basin_residents::{AlertMemory, Config, Residents};
+use basin_server::Limits;
 use serde_json::Value;
 
 use crate::behind::answer_to_a_try;

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use basin_archive::wire::{ReportsJson, VoucherWithRosterJson};
+use basin_api::wire::{ReportsJson, VoucherWithRosterJson};
 use basin_protocol::roster::{Calibration, Table};
 use basin_reading::{Epoch, Report, SignedReport};
 use basin_residents::StagesByDatum;

@@ -5,10 +5,11 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
-use basin_archive::wire::{ErrorJson, OutcomeJson, RosterJson};
-use basin_archive::{Limits, Status, now_ms};
+use basin_api::wire::{ErrorJson, OutcomeJson, RosterJson};
+use basin_archive::{Status, now_ms};
 use basin_protocol::roster::Change;
 use basin_reading::{Outcome, Page, Schedule};
+use basin_server::Limits;
 use tokio::time::timeout;
 
 use crate::api::get;
@@ -428,8 +429,7 @@ async fn a_witness_that_is_stuck_is_not_shown_as_voting() {
     let node = Node::keyed(1, &group, group.now());
     for (good_for_s, votes) in [(3600, 1), (0, 0)] {
         let good_until = Some(std::time::Instant::now() + Duration::from_secs(good_for_s));
-        let samples =
-            vec![[basin_archive::metrics::Sample::new("basin_witness_votes", true)].into()];
+        let samples = vec![[basin_api::Sample::new("basin_witness_votes", true)].into()];
         node.archive.publish_status(Status { good_until, samples, ..Status::default() });
         let metrics = String::from_utf8(get(&node, "/metrics").await.body.to_vec()).unwrap();
         assert!(metrics.contains(&format!("basin_witness_votes{{reach=\"r07\"}} {votes}")));

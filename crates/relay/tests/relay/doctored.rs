@@ -1,6 +1,6 @@
 //! Histories that say one thing to the audit and another to whoever reads them afterwards.
 
-use basin_archive::wire::PageJson;
+use basin_api::wire::PageJson;
 use basin_reading::{Epoch, Schedule};
 use basin_relay::audit::{Extent, audit};
 use basin_relay::export::Export;

@@ -2,19 +2,21 @@
 
 use std::fs;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::extract::Request;
 use axum::middleware::{Next, from_fn};
-use basin_archive::wire::{OutcomeJson, PageJson, StatusJson, Verdict, key_to_pem};
-use basin_archive::{Keyed, Limits};
+use basin_api::wire::{OutcomeJson, PageJson, StatusJson, Verdict, key_to_pem};
+use basin_archive::Keyed;
 use basin_node::CharterFile;
 use basin_protocol::orders::rehearsal::{enact, sign_old_format};
 use basin_protocol::roster::Change;
 use basin_protocol::statement::encode;
 use basin_reading::{Epoch, Outcome, Schedule};
 use basin_relay::{Config, Relay};
+use basin_server::Limits;
 
 use crate::proofs;
 use crate::rig::{AUTHORITY, Group, Node, Rig, babbler, client, eventually, identity, next};

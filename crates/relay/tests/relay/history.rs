@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 use std::sync::Arc;
 
-use basin_archive::wire::{OutcomeJson, PageJson, key_to_pem};
+use basin_api::wire::{OutcomeJson, PageJson, key_to_pem};
 use basin_reading::{Epoch, Outcome, Page, Roster, Schedule, SignedPage};
 use basin_relay::audit::{AuditError, Extent, Flaw, Report, audit};
 use basin_relay::export::{Export, ExportError};
@@ -427,7 +427,7 @@ async fn h1_an_export_asks_again_for_a_page_that_its_server_has_fetched_meanwhil
             archive.record(&outcomes).ok();
         });
     };
-    server.serve_with(basin_archive::Limits::node(1), |it| it.on_request(owner));
+    server.serve_with(basin_server::Limits::node(1), |it| it.on_request(owner));
     let (result, lines) = export(&group, &[server]).await;
     result.unwrap();
     assert_eq!(lines, lines_of(&group, &history));

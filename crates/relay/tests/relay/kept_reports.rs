@@ -4,11 +4,11 @@
 use std::fs;
 use std::path::PathBuf;
 
+use basin_api::wire::ReceiptJson;
 use basin_archive::{Finding, Keyed, ReportFiles};
 use basin_protocol::roster::Change;
 use basin_reading::{Epoch, Member, Nonce, Schedule};
 use basin_relay::receipts::Question;
-use basin_relay::wire::ReceiptJson;
 use basin_relay::{Relay, ReportRetention};
 use basin_residents::Place;
 use futures_util::future::join_all;
@@ -134,7 +134,7 @@ fn peer_with(rig: &mut Rig, epochs: &[Epoch]) -> Node {
         let all = [1..=30, 77..=77].map(|stations| reports(rig, epoch, stations, 1000)).concat();
         peer.archive.record_reports(epoch, &all).unwrap();
     }
-    peer.serve_with(basin_archive::Limits::node(1), basin_archive::Server::for_relay);
+    peer.serve_with(basin_server::Limits::node(1), basin_server::Server::for_relay);
     rig.config.peers = vec![peer.member.http.clone()];
     peer
 }

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::routing::get;
-use basin_archive::wire::OutcomeJson;
-use basin_archive::{Archive, Cache, Keyed, Limits, Refusal, Segments, Server, Status, listen};
+use basin_api::client::{Client, Events};
+use basin_api::wire::OutcomeJson;
+use basin_archive::{Archive, Keyed, Status};
 use basin_reading::{Epoch, Outcome, ReachId, Schedule};
-use basin_relay::client::{Client, Events};
 use basin_residents::{AlertMemory, Residents};
+use basin_server::{Cache, Limits, Refusal, Segments, Server, listen};
 use futures_util::future::join_all;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use axum::extract::Query;
 use axum::{Json, Router};
+use basin_api::client::ClientError;
+use basin_api::wire::{EventJson, PresentJson, RosterJson, Verdict};
 use basin_archive::dates::timestamp;
-use basin_archive::wire::{EventJson, PresentJson, RosterJson, Verdict};
-use basin_archive::{Limits, Server, Status, now_ms};
+use basin_archive::{Status, now_ms};
 use basin_protocol::roster::Change;
 use basin_reading::{Epoch, Nonce, SignedPresent};
-use basin_relay::client::ClientError;
+use basin_server::{Limits, Server};
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -445,7 +446,7 @@ async fn p1_a_relay_takes_no_replayed_answer_and_none_that_its_clients_could_not
         let (mut rig, panel) = on_the_charter(Group::unhurried()).await;
         let relay = current_relay(&rig).await;
         let lie = async move |Query(query): Query<BTreeMap<String, String>>| {
-            let asked = basin_archive::wire::text::Text::from_text(&query["nonce"]).unwrap();
+            let asked = basin_api::wire::text::Text::from_text(&query["nonce"]).unwrap();
             let first = if padding.is_some() { asked } else { Nonce([0; 32]) };
             let path = padding.unwrap_or_default();
             let answers = panel.answers(path.iter().copied().fold(first, Nonce::join));

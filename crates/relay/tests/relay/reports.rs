@@ -3,10 +3,11 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use basin_archive::wire::{OutcomeJson, ReportsJson};
+use basin_api::ReportedEvents;
+use basin_api::wire::{OutcomeJson, ReportsJson};
 use basin_protocol::roster::Change;
 use basin_reading::{Epoch, Member, Report, Schedule, SignedReport};
-use basin_relay::{ReportRetention, ReportedEvents};
+use basin_relay::ReportRetention;
 
 use crate::kept_reports::place;
 use crate::rig::{Group, Node, PATIENCE, Rig, RunningRelay, babbler, client, eventually, identity};

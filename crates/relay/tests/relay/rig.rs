@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
-use basin_archive::wire::{OutcomeJson, Verdict};
-use basin_archive::{Archive, Keyed, Limits, Server, Status, listen, now_ms};
+use basin_api::client::{Client, Events};
+use basin_api::wire::{OutcomeJson, Verdict};
+use basin_archive::{Archive, Keyed, Status, now_ms};
 use basin_node::CharterFile;
 use basin_protocol::Identity;
 use basin_protocol::orders::rehearsal::enact;
@@ -20,8 +21,8 @@ use basin_reading::{
     Epoch, Grade, GroupKey, Member, NodeKey, Outcome, Page, ReachId, Reading, Roster, Schedule,
     Score, Scorecard, Settings, SignedPage, SignedVoucher,
 };
-use basin_relay::client::{Client, Events};
 use basin_relay::{Config, Relay};
+use basin_server::{Limits, Server, listen};
 use bytes::Bytes;
 use futures_util::stream::{self, StreamExt};
 use tempfile::TempDir;

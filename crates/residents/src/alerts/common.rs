@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
+use basin_api::wire::{OutcomeJson, Verdict};
 use basin_archive::Archive;
-use basin_archive::wire::{OutcomeJson, Verdict};
 use basin_reading::Epoch;
 
 use super::given::MOST_REFERENCES;

@@ -11,8 +11,9 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
 use axum::routing::get;
 use axum::{Json, Router};
-use basin_archive::{Cache, Refusal, Segments, Sharing, is_from_the_cache, now_ms};
+use basin_archive::now_ms;
 use basin_reading::ReachId;
+use basin_server::{Cache, Refusal, Segments, Sharing, is_from_the_cache};
 
 use super::borrowed::Entries;
 use super::message::{Document, urn};

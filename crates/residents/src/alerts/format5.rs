@@ -6,7 +6,7 @@
 use std::io;
 
 use askama::Template;
-use basin_archive::wire::OutcomeJson;
+use basin_api::wire::OutcomeJson;
 use basin_reading::{Epoch, ReachId};
 use serde::Deserialize;
 

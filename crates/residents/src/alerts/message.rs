@@ -5,8 +5,8 @@
 //! The hash leaves out the reading's signature, since relays may hold different ones that are all valid.
 
 use askama::Template;
-use basin_archive::wire::Verdict;
-use basin_archive::wire::text::Text;
+use basin_api::wire::Verdict;
+use basin_api::wire::text::Text;
 use basin_reading::{Epoch, ReachId};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};

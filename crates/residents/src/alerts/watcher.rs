@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use basin_archive::wire::OutcomeJson;
+use basin_api::wire::OutcomeJson;
 use basin_archive::{Archive, RECENT_REPORT_EPOCHS};
 use basin_reading::Epoch;
 

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use askama::Template;
 use axum::extract::State;
 use axum::response::Response;
-use basin_archive::{Refusal, Sharing};
 use basin_reading::ReachId;
+use basin_server::{Refusal, Sharing};
 
 use super::{assets, html, readings_of, this_second};
 use crate::{Basin, Place, Reach, Stage, words};

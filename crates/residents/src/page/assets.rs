@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use axum::http::HeaderName;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
-use basin_archive::{Cache, Refusal, Segments, Sharing};
+use basin_server::{Cache, Refusal, Segments, Sharing};
 
 macro_rules! files {
     ($($dir:literal $name:literal),* $(,)?) => {

@@ -11,9 +11,12 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::Response;
-use basin_archive::wire::OutcomeJson;
-use basin_archive::{Archive, Cache, Refusal, Segments, Sharing, in_parts};
+use basin_api::wire::OutcomeJson;
+use basin_archive::Archive;
 use basin_reading::{Epoch, Outcome};
+use basin_server::{
+    CSV_HEADER, Cache, Refusal, Segments, Sharing, in_parts, noting_gaps, write_csv_row,
+};
 use serde::Serialize;
 
 use crate::Basin;
@@ -75,7 +78,7 @@ pub async fn thinned(
     let (name, version) = (format!("{} {span}", archive.reach()), version(archive));
     let build = || Ok(Cache::Polled.on(Json(history(archive, span_ms))));
     let answer = sharing.answer(&name, version, build).await?;
-    Ok(archive.noting_gaps(recent_epochs(archive, span_ms), answer))
+    Ok(noting_gaps(archive, recent_epochs(archive, span_ms), answer))
 }
 
 /// Changes whenever the outcomes of the recent epochs do.
@@ -142,20 +145,20 @@ pub async fn csv(
     let archive = &basin.reach(&reach)?.archive;
     let epochs = recent_epochs(archive, span_named(&span)?.ms);
     let rows = csv_rows(archive.clone(), epochs.clone());
-    let heading = String::from(OutcomeJson::CSV_HEADER);
+    let heading = String::from(CSV_HEADER);
     let headers = [
         (CONTENT_TYPE, "text/csv".to_owned()),
         (CONTENT_DISPOSITION, format!("attachment; filename=\"{reach}-{span}.csv\"")),
     ];
     let answer = Cache::Never.on((headers, in_parts([heading].into_iter().chain(rows))));
-    Ok(archive.noting_gaps(epochs, answer))
+    Ok(noting_gaps(archive, epochs, answer))
 }
 
 fn csv_rows(archive: Archive, epochs: RangeInclusive<Epoch>) -> impl Iterator<Item = String> {
     chunks(epochs, CSV_ROWS_A_CHUNK).map(move |chunk| {
         let outcomes = chunk.clone().zip(archive.outcomes(chunk));
         let mut rows = String::new();
-        outcomes.for_each(|(epoch, it)| archive.json(epoch, it).write_csv_row(&mut rows));
+        outcomes.for_each(|(epoch, it)| write_csv_row(&mut rows, archive.json(epoch, it)));
         rows
     })
 }

@@ -21,10 +21,11 @@ use axum::http::{HeaderMap, HeaderValue};
 use axum::response::Response;
 use axum::routing::get;
 use axum::{Json, Router};
-use basin_archive::wire::text::Text;
-use basin_archive::wire::{OutcomeJson, Verdict, text};
-use basin_archive::{Cache, Refusal, Segments, Sharing, now_ms};
+use basin_api::wire::text::Text;
+use basin_api::wire::{OutcomeJson, Verdict, text};
+use basin_archive::now_ms;
 use basin_reading::{Epoch, ReachId, Reading, Scale};
+use basin_server::{Cache, Refusal, Segments, Sharing};
 use serde::Serialize;
 
 pub use self::areas::divide;

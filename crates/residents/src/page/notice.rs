@@ -4,7 +4,7 @@ use askama::Template;
 use axum::http::header::{ACCEPT, REFRESH};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{Html, Response};
-use basin_archive::{Cache, Refusal};
+use basin_server::{Cache, Refusal};
 
 use super::assets;
 

@@ -3,8 +3,8 @@
 //! The trend is the river's last move of 20 mm, however long within a quarter of an hour that has taken. So a
 //! slow rise is no steady river, and a rise is not hidden by a greater fall before it.
 
+use basin_api::wire::OutcomeJson;
 use basin_archive::Archive;
-use basin_archive::wire::OutcomeJson;
 
 const MOVE_MM: i64 = 20;
 const WINDOW_MS: u64 = 15 * 60_000;

@@ -3,7 +3,8 @@
 //! Every liar tells the same lie about an epoch, so that a client that counts voices is fooled.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use axum::Router;
@@ -13,8 +14,8 @@ use axum::http::header::CONTENT_LENGTH;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use basin_adversary::liar::Strategy;
+use basin_api::wire::{Encoded, OutcomeJson, PageJson, ProofJson, RosterJson, Verdict};
 use basin_archive::now_ms;
-use basin_archive::wire::{Encoded, OutcomeJson, PageJson, ProofJson, RosterJson, Verdict};
 use basin_protocol::Identity;
 use basin_reading::{ReachId, Signature};
 use bytes::Bytes;

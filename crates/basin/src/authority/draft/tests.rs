@@ -2,9 +2,9 @@ use basin_protocol::roster::Rosters;
 
 use super::*;
 use crate::authority::checks::check;
-use crate::authority::courier::Courier;
 use crate::authority::fixture::{amended, charter, identity, member, sharing};
-use crate::authority::foresight::obstacle;
+use crate::authority::swap_precheck::obstacle;
+use crate::authority::witness_client::Courier;
 
 fn register() -> Register {
     Rosters::new(charter(), 0).into()

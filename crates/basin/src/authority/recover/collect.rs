@@ -5,17 +5,17 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use basin_protocol::resumption::{Evidence, Request};
+use basin_api::wire::ProofJson;
+use basin_protocol::disaster_recovery::{Evidence, Request};
 use basin_protocol::statement::decode;
 use basin_reading::Member;
-use basin_relay::wire::ProofJson;
 use futures_util::future::join_all;
 
 use crate::authority::bundle::{Bundle, Chain};
-use crate::authority::courier::{Courier, in_each};
 use crate::authority::register::Register;
-use crate::source::rosters_of;
-use crate::system::{note, now_ms};
+use crate::authority::witness_client::{Courier, in_each};
+use crate::shared::source::rosters_of;
+use crate::shared::system::{note, now_ms};
 
 #[derive(clap::Args)]
 pub struct CollectArgs {

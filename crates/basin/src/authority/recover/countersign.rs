@@ -7,14 +7,14 @@ use anyhow::{Context, Result, ensure};
 use basin_node::WitnessConfig;
 use basin_node::keys::load_identity;
 use basin_protocol::Identity;
+use basin_protocol::disaster_recovery::{Consent, Request};
 use basin_protocol::orders::Order;
-use basin_protocol::resumption::{Consent, Request};
 use basin_protocol::statement::Statement;
 use basin_reading::Member;
 
 use super::order::{Checked, hash};
-use crate::authority::courier::{Courier, in_each};
-use crate::system::note;
+use crate::authority::witness_client::{Courier, in_each};
+use crate::shared::system::note;
 
 #[derive(clap::Args)]
 pub struct CountersignArgs {

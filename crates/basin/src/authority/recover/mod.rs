@@ -16,7 +16,7 @@ use anyhow::{Context, Result};
 
 pub use self::order::RecoveryOrder;
 pub use self::words::show;
-use crate::system::block_on;
+use crate::shared::system::block_on;
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]

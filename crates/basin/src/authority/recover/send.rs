@@ -4,23 +4,22 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use basin_api::wire::StatusJson;
+use basin_protocol::disaster_recovery::Request;
 use basin_protocol::orders::Order;
-use basin_protocol::resumption::Request;
 use basin_protocol::roster::{Amendment, Approval};
 use basin_protocol::statement::Signed;
 use basin_reading::{Epoch, Member, Signature};
-use basin_relay::wire::StatusJson;
 use futures_util::future::join_all;
 
 use super::order::Checked;
-use crate::authority::courier::{Courier, in_each};
 use crate::authority::delivery::Delivery;
 use crate::authority::erasure::conclude;
 use crate::authority::order::own_copy;
 use crate::authority::proofs::Proofs;
 use crate::authority::register::Register;
-use crate::system::note;
-use crate::system::say;
+use crate::authority::witness_client::{Courier, in_each};
+use crate::shared::system::{note, say};
 
 #[derive(clap::Args)]
 pub struct SendArgs {

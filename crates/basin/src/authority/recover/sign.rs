@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use basin_cluster::Address;
-use basin_protocol::resumption::{Draft, Evidence, Finding, Wishes};
+use basin_protocol::disaster_recovery::{Draft, Evidence, Finding, Wishes};
 use basin_protocol::statement::Digest;
 use basin_reading::Member;
 
@@ -17,7 +17,7 @@ use crate::authority::order::is_confirmed;
 use crate::authority::register::Register;
 use crate::authority::sheet::read_entry;
 use crate::authority::signer::Signer;
-use crate::system::{note, say};
+use crate::shared::system::{note, say};
 
 /// What the operator asks of a recovery, in every reach.
 #[derive(clap::Args)]

@@ -14,12 +14,12 @@ use super::countersign::countersign;
 use super::order::{Checked, hash};
 use super::send::send;
 use super::sign::Terms;
-use crate::authority::courier::{Courier, in_each};
 use crate::authority::newcomers;
 use crate::authority::office::{Office, OfficeArgs};
 use crate::authority::register::Register;
 use crate::authority::request::{Action, Newcomer, Request};
-use crate::system::note;
+use crate::authority::witness_client::{Courier, in_each};
+use crate::shared::system::note;
 
 /// A witness that has just been started answers within so long.
 const START_PATIENCE: Duration = Duration::from_secs(15);

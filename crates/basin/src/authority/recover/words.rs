@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::Result;
+use basin_protocol::disaster_recovery::{Draft, Finding};
 use basin_protocol::orders::List;
-use basin_protocol::resumption::{Draft, Finding};
 use basin_protocol::roster::{Amendment, KnownRoster, Recovery, Rosters};
 use basin_protocol::statement::Signed;
 use basin_reading::Member;
@@ -13,8 +13,8 @@ use basin_reading::Member;
 use super::order::{Checked, RecoveryOrder};
 use crate::authority::register::Register;
 use crate::authority::words::{change, place};
-use crate::show;
-use crate::system::say;
+use crate::shared::show;
+use crate::shared::system::say;
 
 /// It leaves out the hash, which a keeper must have from the authority and not from the file.
 pub fn show(orders: &[RecoveryOrder]) -> Result<()> {

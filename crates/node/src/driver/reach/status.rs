@@ -7,8 +7,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use basin_api::Sample;
 use basin_archive::Archive;
-use basin_archive::metrics::Sample;
 use basin_protocol::{Event, Role, Setup, Status};
 use basin_reading::warning::Warning;
 

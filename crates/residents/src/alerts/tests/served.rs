@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use axum::body::{Body, to_bytes};
 use axum::http::Request;
-use basin_archive::wire::ErrorJson;
-use basin_archive::{Keyed, Limits, Server, listen};
+use basin_api::wire::ErrorJson;
+use basin_archive::Keyed;
 use basin_reading::warning::Warning;
+use basin_server::{Limits, Server, listen};
 use serde_json::json;
 use tower::ServiceExt;
 
@@ -224,7 +225,7 @@ async fn the_page_gives_a_bracket_and_calls_fewer_reports_unconfirmed() {
 async fn the_chart_keeps_to_one_datum_and_the_download_names_each() {
     let relay = Relay::on(Schedule { period_ms: 1000, phase_ms: 0 });
     let (archive, now) = (&relay.archive, relay.archive.open_epoch());
-    let key = basin_archive::wire::key_from_pem(KEY_PEM).unwrap();
+    let key = basin_api::wire::key_from_pem(KEY_PEM).unwrap();
     archive.publish_key(Keyed { key, first_epoch: now - 2, proof: Default::default() });
     let mut roster = charter();
     archive.publish_roster(roster.clone().into(), None);

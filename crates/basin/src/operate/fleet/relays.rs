@@ -1,0 +1,128 @@
+//! Whether each reach's residents have a source. No witness knows that, so the relays are asked.
+//!
+//! Each relay gets two requests, however many reaches it serves, and all are asked at once. So relays
+//! that hang add [`PATIENCE`] at most.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use anyhow::Result;
+use basin_api::client::Client;
+use basin_reading::ReachId;
+use basin_reading::warning::Code;
+use futures_util::future::join_all;
+use serde::Deserialize;
+
+use super::view::ReachView;
+use crate::shared::relays::{PATIENCE, Relay};
+use crate::shared::show;
+
+impl Relay {
+    async fn ask(&self, client: &Client) -> Option<Answer> {
+        let (health, listed) = tokio::join!(
+            client.get(&self.address, "/healthz"),
+            client.get_json::<Vec<Listed>>(&self.address, "/v1/reaches")
+        );
+        Some(Answer::new(health.ok()?.json().ok()?, listed.ok()?))
+    }
+}
+
+/// The body of `/healthz`, whatever its status.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Health {
+    error: Option<String>,
+    code: Code,
+    warnings: Vec<String>,
+    warning_codes: Vec<Code>,
+    failing: Option<BTreeSet<String>>,
+}
+
+#[derive(Deserialize)]
+struct Listed {
+    reach: String,
+    #[serde(default)]
+    unavailable: bool,
+}
+
+struct Answer {
+    health: Health,
+    /// The reaches for which residents can rely on it.
+    sound: BTreeSet<String>,
+}
+
+impl Answer {
+    fn new(health: Health, listed: Vec<Listed>) -> Self {
+        // A relay that is unhealthy and names no reaches is relied on for none.
+        let fails = |reach: &String| {
+            health.failing.as_ref().map_or(health.error.is_some(), |it| it.contains(reach))
+        };
+        let open = listed.into_iter().filter(|it| !it.unavailable).map(|it| it.reach);
+        Self { sound: open.filter(|it| !fails(it)).collect(), health }
+    }
+}
+
+/// Each relay, with its answer if it gave one.
+#[derive(Default)]
+pub struct Relays(Vec<(Relay, Option<Answer>)>);
+
+impl Relays {
+    /// It begins at once, on a task of its own, so that checking the witnesses' signatures uses up
+    /// none of the relays' time.
+    pub fn ask(dir: &Path, only: Option<ReachId>) -> impl Future<Output = Result<Self>> + use<> {
+        let relays = Relay::all(dir);
+        let task = tokio::spawn(async move {
+            let (mut relays, client) = (relays?, Client::new(PATIENCE));
+            relays.retain(|it| only.is_none_or(|reach| it.may_serve(reach)));
+            let answers = join_all(relays.iter().map(|it| it.ask(&client))).await;
+            Ok(Self(relays.into_iter().zip(answers).collect()))
+        });
+        async { task.await? }
+    }
+
+    /// Adds to each reach that has relays how many of them serve it.
+    pub fn count_for(&self, views: &mut [ReachView]) {
+        for view in views.iter_mut() {
+            let Ok(reach) = view.reach.parse() else { continue };
+            let own = Vec::from_iter(self.0.iter().filter(|(it, _)| it.may_serve(reach)));
+            let answers = Vec::from_iter(own.iter().filter_map(|(_, it)| it.as_ref()));
+            let up = answers.iter().filter(|it| it.sound.contains(&view.reach)).count();
+            view.relays_up = (!own.is_empty()).then_some(up);
+            // A relay that runs is not to blame while the reach gives it nothing to serve.
+            if view.relays_up == Some(0) && (view.signing || answers.is_empty()) {
+                let why = match answers.is_empty() {
+                    true => "no relay answers",
+                    false => "no relay that answers can serve the reach and warn of a flood",
+                };
+                let place = usize::from(!view.signing).min(view.notes.len());
+                view.notes.insert(place, format!("residents have no source: {why}"));
+            }
+        }
+        views.sort_by_key(ReachView::rank);
+    }
+
+    /// A sentence for each relay that is silent, unhealthy, or has trouble with its flood alerts.
+    pub fn faults(&self) -> Vec<String> {
+        let of_relay = |(Relay { address, .. }, answer): &(Relay, Option<Answer>)| {
+            let Some(Answer { health, .. }) = answer else {
+                return vec![format!(
+                    "the relay at {address} does not answer, and so may give no alerts"
+                )];
+            };
+            let warnings = health.warnings.iter().zip(&health.warning_codes);
+            let of_alerts =
+                warnings.filter(|(_, it)| matches!(it, Code::CannotWarn | Code::AlertsAtRisk));
+            let said = of_alerts.map(|(words, _)| words).chain(&health.error);
+            said.map(|it| format!("the relay at {address} says \"{}\"", show::hearsay(it)))
+                .collect()
+        };
+        self.0.iter().flat_map(of_relay).collect()
+    }
+
+    /// Those that are unhealthy for want of flood alerts. A cache may still send residents to them.
+    pub fn unable_to_warn(&self) -> impl Iterator<Item = String> {
+        let cannot_warn = |it: &Answer| it.health.code == Code::CannotWarn;
+        let unable = self.0.iter().filter(move |(_, it)| it.as_ref().is_some_and(cannot_warn));
+        unable.map(|(it, _)| format!("the relay at {}", it.address))
+    }
+}

@@ -1,0 +1,85 @@
+//! `basin export` and `basin audit`: a reach's whole history, and the proof that it is whole.
+
+use std::fs::File;
+use std::io::{self, BufReader, BufWriter};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use basin_archive::dates::When;
+use basin_relay::audit::Extent;
+use basin_relay::export::Export;
+
+use crate::shared::progress::Progress;
+use crate::shared::source::{SourceArgs, read_key};
+use crate::shared::system::{now_ms, say};
+
+/// What a pipe holds.
+const READ_BYTES: usize = 64 * 1024;
+
+#[derive(clap::Args)]
+pub struct AuditArgs {
+    /// The reach's key, from the authority or another source that you trust. A key from the server
+    /// that gave the file proves nothing, since that server could have made both
+    #[arg(long, value_name = "PEM")]
+    key: PathBuf,
+    // Lets an excerpt pass. Off, since a history without its first or last page would pass too.
+    // Turn it on for a stretch that you cut out yourself. No gain was measured
+    // (journal/true-answers.md).
+    /// The file is only a stretch of the history: it may begin late, and lack its last page
+    #[arg(long)]
+    part: bool,
+    /// What `basin export` wrote, or - for standard input
+    file: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct Dates {
+    /// The first time or day, like 2027-01-08T06:00:00Z or 2027-01-08
+    #[arg(long, value_name = "TIME")]
+    from: Option<When>,
+    /// The last time or day
+    #[arg(long, value_name = "TIME")]
+    to: Option<When>,
+}
+
+impl Dates {
+    pub fn span(&self) -> Result<When> {
+        let [from, to] = [self.from, self.to].map(|it| it.unwrap_or(When::ANY));
+        from.until(to).ok().context("--from is after --to")
+    }
+}
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "With dates it writes the whole pages that cover them, for `basin audit --part`."
+)]
+pub struct ExportArgs {
+    #[command(flatten)]
+    source: SourceArgs,
+    #[command(flatten)]
+    dates: Dates,
+}
+
+pub async fn export(ExportArgs { source, dates }: ExportArgs) -> Result<()> {
+    let span = dates.span()?;
+    let (reach, key) = source.one_keyed_reach().await?;
+    let servers = reach.servers.iter().map(|server| server.address.clone()).collect();
+    let roster = reach.rosters.as_ref().map(|it| it.in_force(now_ms()).shared());
+    let export = Export { reach: reach.id, schedule: reach.schedule, key, servers, roster };
+    let (mut out, mut progress) =
+        (BufWriter::new(io::stdout().lock()), Progress::new(reach.schedule));
+    let show = |next, all: &_| progress.show(next, all);
+    Ok(export.write_pages_of(span.epochs(reach.schedule), &mut out, show).await?)
+}
+
+pub fn audit(AuditArgs { key, part, file }: AuditArgs) -> Result<()> {
+    let (key, name) = (read_key(&key)?, file.display());
+    let extent = if part { Extent::Part } else { Extent::Whole };
+    let report = if file.as_os_str() == "-" {
+        basin_relay::audit::audit(&key, extent, BufReader::with_capacity(READ_BYTES, io::stdin()))
+    } else {
+        let opened = File::open(&file).with_context(|| format!("cannot read {name}"))?;
+        basin_relay::audit::audit(&key, extent, BufReader::with_capacity(READ_BYTES, opened))
+    };
+    say(report.with_context(|| format!("{name} fails the audit"))?)
+}

@@ -1,0 +1,149 @@
+//! The reports behind readings.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::header::CONTENT_TYPE;
+use basin_api::wire::{
+    LateCursor, MAX_REPORT_EPOCHS_PER_ANSWER, OutcomeJson, Verdict, VoucherJson,
+};
+use basin_archive::{Archive, Finding};
+use basin_reading::{Epoch, SignedReport, SignedVoucher};
+use serde::Deserialize;
+use tokio::time::{sleep, timeout};
+
+use super::answer::{Answer, Cache, Params, Reach, Refusal, Span, parse_number, parse_step};
+use super::outcomes::require_current;
+use super::{Api, in_parts};
+
+/// A disk that stalls for longer is like one that fails: reports are then served from memory.
+const SYNC_PATIENCE: Duration = Duration::from_secs(2);
+/// A relay that has just started asks for the voucher twice a second.
+const VOUCHER_PATIENCE: Duration = Duration::from_millis(1500);
+
+/// A roster's voucher may come after its first reading. A newcomer's report waits for it, since
+/// nobody could check an answer that held one without the other.
+fn keep_provable(reports: &mut Vec<SignedReport>, voucher: Option<&SignedVoucher>) {
+    if let Some(SignedVoucher { voucher, .. }) = voucher {
+        reports.retain(|report| voucher.stations.iter().any(|(_, key)| *key == report.station));
+    }
+}
+
+/// A relay that has caught up has asked its witnesses, so a voucher that it lacks may not exist.
+async fn await_voucher(
+    archive: &Archive,
+    epoch: Epoch,
+) -> Result<Option<Arc<SignedVoucher>>, Refusal> {
+    let comes = async {
+        while archive.voucher_at(epoch).is_none() {
+            sleep(VOUCHER_PATIENCE / 20).await;
+        }
+    };
+    if timeout(VOUCHER_PATIENCE, comes).await.is_err() {
+        require_current(archive)?;
+    }
+    Ok(archive.voucher_at(epoch))
+}
+
+pub async fn one(
+    State(api): State<Arc<Api>>,
+    Reach(archive): Reach,
+    Path((_, epoch)): Path<(String, String)>,
+) -> Answer {
+    let epoch = parse_number("the epoch", &epoch)?;
+    api.require_relay()?;
+    let json_of = |reports: &[SignedReport]| {
+        // A reading comes with its bound or not at all.
+        let is_whole = |it: &OutcomeJson| it.bound_mm.is_some() || it.signed_reading().is_none();
+        let json = archive.reports_json(epoch, reports).filter(|it| is_whole(&it.outcome));
+        json.ok_or_else(|| Refusal::not_found("this relay keeps too few reports of that epoch"))
+    };
+    let mut reports = archive.reports(epoch);
+    json_of(&reports)?;
+    let voucher = await_voucher(&archive, epoch).await?;
+    keep_provable(&mut reports, voucher.as_deref());
+    timeout(SYNC_PATIENCE, archive.reports_synced()).await.ok();
+    let mut json = json_of(&reports)?;
+    json.voucher = voucher.as_deref().map(VoucherJson::from);
+    // A late report may still be added, and an outcome may come at any moment.
+    let is_unknown = json.outcome.verdict == Verdict::Unknown;
+    Ok(if is_unknown { Cache::Never } else { Cache::Seconds(1) }.on(Json(json)))
+}
+
+#[derive(Deserialize)]
+pub struct Choice {
+    every: Option<String>,
+    /// For a relay, which checks reports by its rosters, and saves them itself: all that are held, at once.
+    raw: Option<String>,
+}
+
+pub async fn range(
+    State(api): State<Arc<Api>>,
+    Reach(archive): Reach,
+    Params(span): Params<Span>,
+    Params(Choice { every, raw }): Params<Choice>,
+) -> Answer {
+    let every = parse_step("every", every.as_deref())?.unwrap_or(1);
+    let epochs = span.epochs()?.step_by(every as usize).take(MAX_REPORT_EPOCHS_PER_ANSWER as usize);
+    if raw.is_none()
+        && api.is_relay()
+        && let Some(first) = epochs.clone().find(|it| !archive.reports(*it).is_empty())
+    {
+        await_voucher(&archive, first).await?;
+    }
+    let synced = archive.recent_report_counts();
+    if raw.is_none() {
+        timeout(SYNC_PATIENCE, archive.reports_synced()).await.ok();
+    }
+    let (mut last_voucher, mut separator) = (None, "");
+    let entries = epochs.filter_map(move |epoch| {
+        let (mut reports, voucher) = (archive.reports(epoch), archive.voucher_at(epoch));
+        if raw.is_none() {
+            reports.truncate(synced.get(&epoch).copied().unwrap_or(usize::MAX));
+            keep_provable(&mut reports, voucher.as_deref());
+        }
+        let mut json = archive.reports_json(epoch, &reports)?;
+        if voucher != last_voucher {
+            json.voucher = voucher.as_deref().map(VoucherJson::from);
+            last_voucher = voucher;
+        }
+        let separator = std::mem::replace(&mut separator, ",");
+        Some(separator.to_owned() + &serde_json::to_string(&json).ok()?)
+    });
+    let array = ["[".into()].into_iter().chain(entries).chain(["]".into()]);
+    Ok(Cache::Never.on(([(CONTENT_TYPE, "application/json")], in_parts(array))))
+}
+
+#[derive(Deserialize)]
+pub struct Only {
+    floods: Option<String>,
+}
+
+/// The first epoch of each file of reports, so that a peer finds a year's floods with one question.
+pub async fn held(
+    State(api): State<Arc<Api>>,
+    Reach(archive): Reach,
+    Params(only): Params<Only>,
+) -> Answer {
+    if !archive.has_spare_reports() {
+        api.require_relay()?;
+    }
+    let firsts = archive.report_files().into_iter().flat_map(|files| {
+        let firsts = files.spans().into_iter().map(|it| *it.start());
+        firsts.filter(|first| only.floods.is_none() || files.is(Finding::Flood, *first))
+    });
+    Ok(Cache::Never.on(Json(Vec::from_iter(firsts))))
+}
+
+/// A witness's log of the reports that stations have sent after an outage.
+pub async fn late(Reach(archive): Reach, Params(cursor): Params<LateCursor>) -> Answer {
+    if !archive.has_spare_reports() {
+        return Err(Refusal::not_found("only witnesses serve this"));
+    }
+    // Without its rosters it would leave reports out, and the relay would never ask for those again.
+    require_current(&archive)?;
+    let unreadable = |_| Refusal::unavailable("this server cannot read its reports");
+    Ok(Cache::Never.on(Json(archive.late_reports(cursor).map_err(unreadable)?)))
+}
