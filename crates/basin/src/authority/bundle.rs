@@ -10,12 +10,12 @@ use anyhow::{Context, Result, bail, ensure};
 use basin_node::CharterFile;
 use basin_node::files::{self, PUBLIC_MODE};
 use basin_protocol::disaster_recovery::Evidence;
+use basin_protocol::log::Entry;
 use basin_protocol::orders::List;
 use basin_protocol::roster::{Amendment, Rosters, Waiver};
 use basin_protocol::statement::{Digest, Signed, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::recover::RecoveryOrder;
 use super::register::Register;
 use super::succession::Succession;
 
@@ -29,6 +29,19 @@ pub enum Bundle {
     Found(Chain, Signed<Waiver>),
     Evidence(Vec<(Chain, Evidence)>),
     Recovery(Vec<RecoveryOrder>),
+}
+
+/// One reach's signed recovery.
+#[derive(Serialize, Deserialize)]
+pub struct RecoveryOrder {
+    /// The rosters that it continues.
+    pub chain: Chain,
+    /// It has no countersignatures yet.
+    pub amendment: Amendment,
+    /// The entries of the log that its state names.
+    pub entries: Vec<Entry>,
+    /// The list that repeats the evictions of the branches that it drops.
+    pub evictions: Option<Signed<List>>,
 }
 
 /// A charter and its amendments, not yet checked.

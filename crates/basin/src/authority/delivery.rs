@@ -10,7 +10,7 @@ use basin_protocol::orders::{List, Order, StepState, Wait};
 use basin_protocol::roster::{Amendment, Basis};
 use basin_protocol::statement::Signed;
 
-use super::draft::displaces;
+use super::changes::displaces;
 use super::effects::tell_of_old_shares;
 use super::patience::ERASURE_PATIENCE;
 use super::unverified_status::Hearsay;

@@ -4,7 +4,6 @@
 //! this fulfils already makes no step, so the same list can be planned again.
 
 use std::collections::BTreeSet;
-use std::mem::discriminant;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use basin_protocol::orders::{BadList, Conditions, List, Step};
@@ -12,6 +11,7 @@ use basin_protocol::roster::{BadRoster, Calibration, Change};
 use basin_protocol::statement::Digest;
 use basin_reading::{Member, NodeKey, Roster};
 
+use super::changes::{displaces, leaver};
 use super::register::Register;
 use super::request::{Action, Newcomer, Request, at_line};
 use super::standing::Standing;
@@ -435,34 +435,6 @@ fn has_replaced(register: &Register, newcomer: &NodeKey, leaver: &NodeKey) -> bo
     span.is_some_and(|(after, both)| {
         both.iter().all(|it| it.witnesses.len() > after.witnesses.len())
     })
-}
-
-/// The member that a change takes out of the roster.
-pub fn leaver(change: &Change) -> Option<NodeKey> {
-    match change {
-        Change::Vacate(key) | Change::RemoveWitness(key) => Some(*key),
-        _ => change.swap().map(|(outgoing, _)| *outgoing),
-    }
-}
-
-/// Whether `new` makes `old` needless or impossible. A swap still fills a seat that is vacated first.
-pub fn displaces(new: &Change, old: &Change) -> bool {
-    if let Change::Recalibrate(calibration) = old {
-        // A new calibration is joined to it instead, and a swap follows it.
-        return calibration.stations().any(|it| *new == Change::Vacate(*it));
-    }
-    let subject = |change: &Change| match change {
-        Change::Readdress { member: key, .. } | Change::Calibrate { station: key, .. } => {
-            Some(*key)
-        }
-        Change::AddWitness(witness) => Some(witness.key),
-        _ => leaver(change),
-    };
-    let newcomer = |change: &Change| change.newcomer().map(|(it, _)| it.name.clone());
-    let is_alike = discriminant(new) == discriminant(old) || new.swap().and(old.swap()).is_some();
-    let is_of_a_leaver = leaver(new).is_some() && leaver(old).is_none();
-    (subject(new) == subject(old) && (is_alike || is_of_a_leaver))
-        || (newcomer(new).is_some() && newcomer(new) == newcomer(old))
 }
 
 #[cfg(test)]

@@ -166,11 +166,23 @@ pub async fn tell_of_old_shares(courier: &mut Courier, generations: &[u64]) -> R
             let why = names
                 .map(|it| format!(", because {it} did not confirm a new one"))
                 .unwrap_or_default();
-            note(format_args!(
-                "warning: {reach}'s old shares are not erased yet{why}. A plan's row `retire` orders it, \
-                 as `basin retire` does in a basin that `basin init` made. Until then, keep each leaver \
-                 running or its disk locked away."
-            ));
+            // K9: an erasure takes the parts from which the other lost seats would be rebuilt.
+            let is_a_rebuild = courier
+                .register
+                .changes()
+                .filter(of_stations)
+                .any(|(_, it)| it.bequest().is_some());
+            let advice = match is_a_rebuild {
+                true => {
+                    "That follows once every lost seat is rebuilt. Before you order `retire`, read \
+                     docs/runbooks/rebuild-a-reach.md."
+                }
+                false => {
+                    "A plan's row `retire` orders it, as `basin retire` does in a basin that \
+                     `basin init` made. Until then, keep each leaver running or its disk locked away."
+                }
+            };
+            note(format_args!("warning: {reach}'s old shares are not erased yet{why}. {advice}"));
             return Ok(());
         }
         courier.rest().await;

@@ -4,14 +4,13 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use basin_protocol::keys::is_outdated;
 use basin_protocol::log::{SharingRef, State};
 use basin_protocol::roster::{EntryId, Rosters};
 use basin_reading::NodeKey;
 
 use super::effects::{see_through, tell_of_old_shares};
 use super::patience::{ERASURE_PATIENCE, STRAGGLER_PATIENCE};
-use super::proofs::Proofs;
+use super::proofs::{Proofs, is_all_erased, is_current, is_erased_before};
 use super::witness_client::Courier;
 use crate::shared::system::note;
 
@@ -49,27 +48,12 @@ async fn await_words_of_erasure(courier: &mut Courier) -> Result<()> {
     Ok(())
 }
 
-/// Whether no station or witness that has left holds a share of it, or parts of one.
-fn is_current(sharing: &SharingRef, rosters: &Rosters) -> bool {
-    rosters.get(sharing.generation).is_some() && !is_outdated(sharing, rosters.newest(), rosters)
-}
-
 /// The sharings that no leaver holds and that have older ones to erase, the newest first.
 fn worth_keeping(state: &State, rosters: &Rosters) -> Vec<SharingRef> {
     /// Liars can pile sharings up, so only the newest are looked at.
     const MAX_CANDIDATES: usize = 4;
     let later = state.sharings.iter().skip(1).rev();
     later.filter(|it| is_current(it, rosters)).take(MAX_CANDIDATES).copied().collect()
-}
-
-pub fn is_all_erased(rosters: &Rosters, proofs: &Proofs) -> bool {
-    is_erased_before(rosters, proofs, proofs.sharings().last().map(|it| it.id))
-}
-
-/// Whether it is proved that no sharing before `kept` is left, nor any that a leaver has a part in.
-fn is_erased_before(rosters: &Rosters, proofs: &Proofs, kept: Option<EntryId>) -> bool {
-    proofs.sharings().first().is_some_and(|oldest| is_current(oldest, rosters))
-        && kept.is_some_and(|it| proofs.has_erased_before(it))
 }
 
 /// [`sharing_to_keep`], by the confirmations that the witnesses show now.

@@ -14,6 +14,7 @@
 pub mod amend;
 pub mod bundle;
 pub mod calibrations;
+mod changes;
 pub mod checks;
 mod delivery;
 mod draft;
@@ -23,7 +24,6 @@ mod erasure;
 pub mod fixture;
 pub mod found;
 pub mod key;
-pub mod keygen;
 mod newcomers;
 mod office;
 pub mod order;
@@ -48,3 +48,43 @@ mod swap_precheck;
 pub mod unverified_status;
 pub mod witness_client;
 mod words;
+
+use anyhow::Result;
+
+use crate::shared::system::block_on;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a plan from a CSV list of changes to any reaches, for the authority to sign
+    Plan(planning::Args),
+    /// Show, sign or send orders of the authority, for a basin whose sites keep their own secrets
+    #[command(subcommand)]
+    Order(order::Command),
+    /// Replace stations or witnesses by new ones, under the same group key
+    Swap(swap::Args),
+    /// Change delta, the tolerance or the authority's key of running reaches
+    Set(amend::SetArgs),
+    /// Give a station or witness of a running basin another address
+    Move(amend::MoveArgs),
+    /// Order a reach to erase its old key shares, though not every station has confirmed a new one
+    Retire(retire::Args),
+    /// Let a new reach make its key without founders that are absent or do not answer
+    Found(found::Args),
+    /// Restart a reach whose witnesses are lost, have forgotten or have forked, under the same key
+    Recover(Box<recover::Args>),
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Plan(args) => block_on(planning::run(args)),
+            Self::Order(command) => command.run(),
+            Self::Swap(args) => block_on(swap::run(args)),
+            Self::Set(args) => block_on(amend::set(args)),
+            Self::Move(args) => block_on(amend::relocate_member(args)),
+            Self::Retire(args) => block_on(retire::run(args)),
+            Self::Found(args) => block_on(found::run(args)),
+            Self::Recover(args) => recover::run(*args),
+        }
+    }
+}

@@ -1,8 +1,6 @@
 //! `basin order`: signing on a machine that needs no network, and sending from another that holds no
 //! secret.
 
-use std::fs::File;
-use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -16,8 +14,8 @@ use super::delivery::Delivery;
 use super::effects::warn_of_other_reaches;
 use super::erasure::conclude;
 use super::key::load_authority;
-use super::register::Register;
-use super::signer::{Numbers, Signer};
+use super::register::{Register, own_copy};
+use super::signer::{Numbers, Signer, is_confirmed};
 use super::witness_client::{Courier, in_turn};
 use super::{found, recover, single, succession, words};
 use crate::shared::system::{block_on, note, say};
@@ -84,7 +82,7 @@ fn show(path: &Path) -> Result<()> {
         Bundle::Plan(lists) => {
             say("A plan, not signed.")?;
             lists.iter().try_for_each(|(chain, list, succession)| {
-                say(words::list(&chain.check()?, list, succession))
+                say(words::list(&chain.check()?, list, &succession.taken_back))
             })
         }
         Bundle::Orders(orders) => {
@@ -94,7 +92,7 @@ fn show(path: &Path) -> Result<()> {
                 .collect::<Result<Vec<_>>>()?;
             say("Signed orders.")?;
             registers.iter().zip(&orders).try_for_each(|(it, (_, succession, order))| {
-                say(words::list(it, &order.statement, succession))
+                say(words::list(it, &order.statement, &succession.taken_back))
             })
         }
         Bundle::Evidence(_) => say("Evidence for `basin recover sign`, which orders nothing."),
@@ -125,12 +123,10 @@ impl SignArgs {
         });
         let lists = lists.collect::<Result<Vec<_>>>()?;
         let warnings = check(&lists, &[])?;
-        let paragraphs = Vec::from_iter(
-            lists
-                .iter()
-                .zip(&plan)
-                .map(|((it, list), (.., succession))| words::list(it, list, succession)),
-        );
+        let paragraphs =
+            Vec::from_iter(lists.iter().zip(&plan).map(|((it, list), (.., succession))| {
+                words::list(it, list, &succession.taken_back)
+            }));
         // An output that is closed ends other commands well. Here it must not pass for a signature.
         say(paragraphs.join("\n"))
             .ok()
@@ -150,17 +146,6 @@ impl SignArgs {
         note(format_args!("Signed. Take {} back, for `basin order send`.", self.output.display()));
         Ok(())
     }
-}
-
-/// It asks at the terminal, since standard input may carry the key.
-pub fn is_confirmed() -> Result<bool> {
-    let terminal = File::options().read(true).write(true).open("/dev/tty");
-    let mut terminal =
-        terminal.context("there is no terminal to ask at: give --yes to sign this")?;
-    write!(terminal, "Sign all of this? Type yes: ")?;
-    let mut answer = String::new();
-    BufReader::new(terminal).read_line(&mut answer)?;
-    Ok(answer.trim().eq_ignore_ascii_case("yes"))
 }
 
 impl SendArgs {
@@ -215,13 +200,4 @@ impl SendArgs {
     async fn courier(&self, register: Register) -> Result<Courier> {
         Courier::new(register, &self.server, Duration::from_secs(self.timeout_s.into())).await
     }
-}
-
-/// The sender's register of the same charter, if the sender keeps any.
-pub(super) fn own_copy(planned: Register, kept: Option<&[Register]>) -> Result<Register> {
-    let (Some(kept), charter) = (kept, planned.rosters().charter()) else { return Ok(planned) };
-    let own = kept.iter().find(|it| it.rosters().charter().scope == charter.scope);
-    own.cloned().with_context(|| {
-        format!("--charter lacks the charter of {} that the orders are for", charter.reach)
-    })
 }

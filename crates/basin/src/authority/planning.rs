@@ -16,9 +16,9 @@ use super::routing::route;
 use super::sheet::{self, Identities};
 use super::stages::{Excused, Prospect};
 use super::standing::Standing;
-use super::swap_precheck::obstacle;
+use super::swap_precheck::{check_shares, obstacle};
 use super::witness_client::{Courier, in_each};
-use super::{newcomers, rebuilding, succession, words};
+use super::{newcomers, succession, words};
 use crate::shared::missing_reaches::warn_of_missing_reaches;
 use crate::shared::system::{note, say};
 
@@ -78,7 +78,7 @@ impl Basin<'_> {
         valid_ms: impl Fn(&Courier) -> u64,
     ) -> Result<(Vec<Draft>, Vec<String>)> {
         in_each(couriers.iter().zip(standings), async |(it, standing)| {
-            rebuilding::check_shares(&it.register, standing, requests).await
+            check_shares(&it.register, standing, requests).await
         })
         .await?;
         let draft_and_check = |requests: &[Request]| {
@@ -153,7 +153,7 @@ pub async fn run(args: Args) -> Result<()> {
         if let Some(why) = obstacle(register, standing, &draft) {
             note(format_args!("warning: as things stand, a swap will wait: {why}"));
         }
-        paragraphs.push(words::list(register, &draft.list, &draft.succession));
+        paragraphs.push(words::list(register, &draft.list, &draft.succession.taken_back));
         lists.push((Chain::of(register)?, draft.list, draft.succession));
     }
     Bundle::Plan(lists).write(&args.output)?;

@@ -4,7 +4,8 @@
 //! numbers: if two lists do get one number, the log adopts one and refuses the other.
 
 use std::fs;
-use std::io::ErrorKind;
+use std::fs::File;
+use std::io::{BufRead, BufReader, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -127,4 +128,15 @@ impl Signer {
             note(format_args!("warning: {error:#}. Destroy any orders that were never sent"));
         }
     }
+}
+
+/// It asks at the terminal, since standard input may carry the key.
+pub fn is_confirmed() -> Result<bool> {
+    let terminal = File::options().read(true).write(true).open("/dev/tty");
+    let mut terminal =
+        terminal.context("there is no terminal to ask at: give --yes to sign this")?;
+    write!(terminal, "Sign all of this? Type yes: ")?;
+    let mut answer = String::new();
+    BufReader::new(terminal).read_line(&mut answer)?;
+    Ok(answer.trim().eq_ignore_ascii_case("yes"))
 }

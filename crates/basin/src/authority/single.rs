@@ -194,7 +194,7 @@ impl Signing {
         let warnings = check(&[(register.clone(), draft.list.clone())], &[])?;
         let order = signer.sign(&register, draft.list)?;
         let cancels_all = Succession::default();
-        let what = words::list(&register, &order.statement, &cancels_all);
+        let what = words::list(&register, &order.statement, &[]);
         Bundle::Orders(vec![(Chain::of(&register)?, cancels_all, order)])
             .write(&self.files.order)?;
         note(format_args!(

@@ -11,7 +11,7 @@ use basin_protocol::orders::{List, Step};
 use basin_protocol::roster::EntryId;
 use basin_reading::NodeKey;
 
-use super::draft::leaver;
+use super::changes::leaver;
 use super::register::Register;
 use crate::operate::fleet;
 

@@ -9,7 +9,7 @@ use basin_protocol::orders::{List, Step};
 use basin_protocol::roster::{Change, EntryId};
 use serde::{Deserialize, Serialize};
 
-use super::draft::displaces;
+use super::changes::displaces;
 use super::register::Register;
 use super::standing::Standing;
 use super::witness_client::Courier;

@@ -1,15 +1,20 @@
-//! Tells before a list is signed whether a swap in it would wait for old shares to be erased (O6).
+//! Tells before a list is signed whether a swap in it would wait: for old shares to be erased (O6), or
+//! for enough shares to deal from (K9).
 //!
-//! The witnesses enforce that wait. Knowing of it beforehand saves a second visit to the key.
+//! The witnesses enforce those waits. Knowing of them beforehand saves a second visit to the key.
 
+use anyhow::{Result, ensure};
 use basin_protocol::orders::{List, bears_a_leavers_disk};
-use basin_protocol::roster::Change;
+use basin_protocol::roster::{Bequest, Change};
 use basin_reading::NodeKey;
 
-use super::draft::{Draft, leaver};
+use super::changes::leaver;
+use super::draft::{Draft, draft};
 use super::register::Register;
+use super::request::Request;
 use super::standing::Standing;
 use super::words::names;
+use crate::shared::system::note;
 
 /// The steps that take out a station whose disk counts against the key, with that station.
 fn exposed_leavers(register: &Register, standing: &Standing, list: &List) -> Vec<(usize, NodeKey)> {
@@ -96,4 +101,45 @@ pub fn obstacle(register: &Register, standing: &Standing, draft: &Draft) -> Opti
             register.newest().quorum().max_faulty()
         ))
     })
+}
+
+const RUNBOOK: &str = "docs/runbooks/rebuild-a-reach.md";
+
+/// Refuses ordinary swaps while too few shares are left to deal their newcomers one. Each would use a
+/// newcomer up, and hold up the swaps after it.
+pub async fn check_shares(
+    register: &Register,
+    standing: &Standing,
+    requests: &[Request],
+) -> Result<()> {
+    let (draft, mut standing) = (draft(register, standing, requests, 0)?, standing.clone());
+    let (reach, roster, steps) = (register.reach(), register.newest(), &draft.list.steps);
+    let swaps = draft.fresh.iter().map(|it| &steps[*it].change).filter(|it| it.swap().is_some());
+    let swaps = Vec::from_iter(swaps);
+    if swaps.is_empty() {
+        return Ok(());
+    }
+    // A station that has not confirmed the newest sharing may still deal from an older one.
+    standing.absent.clear();
+    standing.name_the_unheard(register).await;
+    let at_hand = standing.state.shares_at_hand(register.rosters(), |sharing, seat, dealer| {
+        let is_left = |it: &Bequest| it.sharings().any(|it| it == sharing.keep());
+        let mut of_the_seat = steps.iter().filter(|it| it.change.seat_in(&roster) == Some(seat));
+        of_the_seat.any(|it| it.change.bequest().is_some_and(is_left))
+            || (standing.linked.contains(dealer) && !standing.absent.contains(dealer))
+    });
+    let needed = roster.quorum().honest_alone();
+    if at_hand < needed {
+        let lack =
+            format!("only {at_hand} shares of {reach} are within reach, and it takes {needed}");
+        ensure!(
+            swaps.iter().all(|it| it.bequest().is_some()),
+            "{lack}, so no swap can finish. Bring stations back. If they are lost for good, order \
+             `rebuild` in place of `swap`: see {RUNBOOK}"
+        );
+        note(format_args!(
+            "warning: even with these heirs {lack}. Rebuild more seats when you can"
+        ));
+    }
+    Ok(())
 }

@@ -20,8 +20,7 @@ use futures_util::future::join_all;
 use serde::de::DeserializeOwned;
 use tokio::time::sleep;
 
-use super::erasure::is_all_erased;
-use super::proofs::Proofs;
+use super::proofs::{Proofs, is_all_erased};
 use super::register::Register;
 use super::standing::Standing;
 use super::unverified_status::{Answer, Hearsay};

@@ -1,12 +1,13 @@
 //! Lists and their steps in words. All that a list orders is said, for the signer trusts these words.
 
+use std::collections::BTreeSet;
+
 use basin_protocol::orders::{List, Step};
 use basin_protocol::roster::Change;
 use basin_reading::NodeKey;
 
+use super::calibrations;
 use super::register::Register;
-use super::succession::Succession;
-use super::{calibrations, rebuilding};
 use crate::shared::desk_files::fingerprint;
 use crate::shared::settings::Tolerance;
 use crate::shared::show;
@@ -65,7 +66,7 @@ pub fn place(peer: &str, http: &str) -> String {
 }
 
 /// A paragraph, with a line for each step and for each thing that the signer vouches for.
-pub fn list(register: &Register, list: &List, succession: &Succession) -> String {
+pub fn list(register: &Register, list: &List, taken_back: &[Change]) -> String {
     let (roster, until) = (register.newest(), show::time(list.expires_ms));
     let (reach, generation, number) = (roster.reach, roster.generation, list.number);
     let mut lines =
@@ -81,7 +82,7 @@ pub fn list(register: &Register, list: &List, succession: &Succession) -> String
             roster.quorum().max_faulty()
         ));
     }
-    for old in &succession.taken_back {
+    for old in taken_back {
         lines.push(format!("  Cancel the unfinished order to {}.", change(register, list, old)));
     }
     if list.steps.is_empty() {
@@ -122,7 +123,7 @@ fn particulars(
     lines.extend(
         conditions.expires_ms.map(|it| format!("this step is good until {}", show::time(it))),
     );
-    lines.extend(rebuilding::particulars(register, list, change));
+    lines.extend(of_a_rebuild(register, list, change));
     if conditions.is_guarded {
         lines.push(
             "YOU VOUCH that the leaver's disk is locked away until the old shares are erased, and then destroyed".into(),
@@ -144,4 +145,17 @@ fn particulars(
         ));
     }
     lines
+}
+
+/// What the signer vouches for, if this change is a rebuild.
+fn of_a_rebuild(register: &Register, list: &List, change: &Change) -> Option<String> {
+    let (bequest, roster) = (change.bequest()?, register.newest());
+    let holders = change.seat_in(&roster).map(|it| bequest.holders(register.rosters(), it));
+    let holders = BTreeSet::from_iter(holders.into_iter().flatten());
+    Some(format!(
+        "it is given the share of {}. YOU ACCEPT that {} lost disks, or {} beside the liars, are the key for ever",
+        names(register, list, &holders),
+        roster.quorum().honest_alone(),
+        roster.quorum().honest_alone() - roster.quorum().max_faulty()
+    ))
 }

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use tracing::{info, warn};
 
-use super::reach_of;
+use crate::shared::desk_files::reach_of;
 use crate::shared::source::rosters_of;
 use crate::shared::system::block_on;
 

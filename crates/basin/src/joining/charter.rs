@@ -8,12 +8,12 @@ use basin_cluster::{Blueprint, Timing};
 use basin_node::{CharterFile, MemberEntry};
 use basin_reading::{Member, ReachId, Roster, WitnessQuorum};
 
-use super::{desk, reach_of};
+use super::desk;
 use crate::authority::checks::{check_addresses, warn_of_tolerance};
 use crate::authority::key::load_authority;
-use crate::authority::order::is_confirmed;
 use crate::authority::register::Register;
-use crate::shared::desk_files::fingerprint;
+use crate::authority::signer::is_confirmed;
+use crate::shared::desk_files::{fingerprint, reach_of};
 use crate::shared::settings::{Tolerance, warn_of_weak_settings};
 use crate::shared::show;
 use crate::shared::system::{note, say};

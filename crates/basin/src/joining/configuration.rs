@@ -7,8 +7,7 @@ use basin_cluster::{Address, Role};
 use basin_node::config::{SecondLink, read_toml, write_toml};
 use toml::{Table, Value, toml};
 
-use super::reach_of;
-use crate::shared::desk_files::Enrolment;
+use crate::shared::desk_files::{Enrolment, reach_of};
 
 /// What only the site can say.
 #[derive(clap::Args)]

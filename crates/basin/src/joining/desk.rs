@@ -13,10 +13,11 @@ use basin_reading::Member;
 use futures_util::future::join_all;
 use serde_json::json;
 
-use super::parse_name;
 use crate::authority::register::Register;
 use crate::authority::sheet::read_entry;
-use crate::shared::desk_files::{Enrolment, FINGERPRINT_DIGITS, confirmed_dir, fingerprint};
+use crate::shared::desk_files::{
+    Enrolment, FINGERPRINT_DIGITS, confirmed_dir, fingerprint, parse_name,
+};
 use crate::shared::show;
 use crate::shared::system::{note, say};
 

@@ -11,25 +11,44 @@ pub mod charter;
 mod configuration;
 pub mod desk;
 pub mod enrolment;
+mod keygen;
 pub mod sandbox;
 mod service;
 pub mod site;
 
-use anyhow::{Result, ensure};
-use basin_reading::ReachId;
+use anyhow::Result;
 
-/// A site's name is also that of files and of a systemd instance.
-fn parse_name(text: &str) -> Result<String> {
-    let name = text.to_ascii_lowercase();
-    let is_plain = name.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_".contains(&it));
-    ensure!(
-        is_plain && (1..=64).contains(&name.len()) && !name.starts_with('-'),
-        "a name has up to 64 letters, digits, hyphens and underscores"
-    );
-    Ok(name)
+use crate::shared::system::block_on;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make an identity, and print its public half
+    Keygen(keygen::Args),
+    /// Write the enrolment file that new sites join with, and save each reach's key at the desk
+    #[command(alias = "enroll")]
+    Enrol(enrolment::Args),
+    /// Make this site's identity and configuration from an enrolment file, and start it
+    ///
+    /// Run again with a newer file, it adds the new reaches to a witness or relay, with no restart.
+    Join(site::Args),
+    /// List the sites that wait to be admitted, with their fingerprints
+    #[command(alias = "pending")]
+    Waiting(desk::WaitingArgs),
+    /// Accept waiting sites by their fingerprints, for `basin plan` and `basin charter`
+    Confirm(desk::ConfirmArgs),
+    /// Make and sign a new reach's charter, from the confirmed sites. It needs no network
+    Charter(charter::Args),
 }
 
-/// The reach that a station's name begins with, as in `r07-s12`.
-pub fn reach_of(name: &str) -> Option<ReachId> {
-    name.split_once('-')?.0.parse().ok()
+impl Command {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Keygen(args) => keygen::run(args),
+            Self::Enrol(args) => block_on(enrolment::run(args)),
+            Self::Join(args) => site::run(args),
+            Self::Waiting(args) => block_on(desk::waiting(args)),
+            Self::Confirm(args) => block_on(desk::confirm(args)),
+            Self::Charter(args) => charter::run(args),
+        }
+    }
 }

@@ -15,10 +15,9 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use super::applicant::Applicant;
 use super::configuration::Options;
 use super::service::Service;
-use super::{parse_name, reach_of};
 use crate::authority::register::Register;
 use crate::operate::check;
-use crate::shared::desk_files::{Enrolment, Reach, fingerprint};
+use crate::shared::desk_files::{Enrolment, Reach, fingerprint, parse_name, reach_of};
 use crate::shared::system::{note, say};
 
 #[derive(clap::Args)]

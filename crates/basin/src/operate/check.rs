@@ -20,7 +20,8 @@ use clap::ValueEnum;
 use toml::Table;
 
 use crate::joining::applicant::Applicant;
-use crate::joining::{reach_of, sandbox};
+use crate::joining::sandbox;
+use crate::shared::desk_files::reach_of;
 use crate::shared::system::{note, say};
 
 #[derive(clap::Args)]

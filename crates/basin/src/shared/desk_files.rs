@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use basin_api::wire::{Encoded, key_from_pem};
 use basin_cluster::Layout;
 use basin_node::config::text::node_key;
@@ -11,7 +11,7 @@ use basin_node::files::{self, PRIVATE_MODE};
 use basin_node::{Application, CharterFile};
 use basin_protocol::roster::Rosters;
 use basin_protocol::statement::{Digest, decode};
-use basin_reading::{GroupKey, Member, NodeKey};
+use basin_reading::{GroupKey, Member, NodeKey, ReachId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -77,4 +77,20 @@ pub const FINGERPRINT_DIGITS: usize = 20;
 pub fn fingerprint(member: &Member) -> String {
     let digest = Digest::of("fingerprint", member).0;
     Vec::from_iter(digest[..FINGERPRINT_DIGITS / 2].chunks(2).map(hex::encode)).join("-")
+}
+
+/// A site's name is also that of files and of a systemd instance.
+pub fn parse_name(text: &str) -> Result<String> {
+    let name = text.to_ascii_lowercase();
+    let is_plain = name.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_".contains(&it));
+    ensure!(
+        is_plain && (1..=64).contains(&name.len()) && !name.starts_with('-'),
+        "a name has up to 64 letters, digits, hyphens and underscores"
+    );
+    Ok(name)
+}
+
+/// The reach that a station's name begins with, as in `r07-s12`.
+pub fn reach_of(name: &str) -> Option<ReachId> {
+    name.split_once('-')?.0.parse().ok()
 }

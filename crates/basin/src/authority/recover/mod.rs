@@ -14,7 +14,6 @@ mod words;
 
 use anyhow::{Context, Result};
 
-pub use self::order::RecoveryOrder;
 pub use self::words::show;
 use crate::shared::system::block_on;
 

@@ -8,22 +8,9 @@ use basin_protocol::orders::List;
 use basin_protocol::roster::{Amendment, Approval, Authorized, Recovery};
 use basin_protocol::statement::{Digest, Signed};
 use basin_reading::Member;
-use serde::{Deserialize, Serialize};
 
-use crate::authority::bundle::{Bundle, Chain};
+use crate::authority::bundle::{Bundle, RecoveryOrder};
 use crate::authority::register::Register;
-
-#[derive(Serialize, Deserialize)]
-pub struct RecoveryOrder {
-    /// The rosters that it continues.
-    pub chain: Chain,
-    /// It has no countersignatures yet.
-    pub amendment: Amendment,
-    /// The entries of the log that its state names.
-    pub entries: Vec<Entry>,
-    /// The list that repeats the evictions of the branches that it drops.
-    pub evictions: Option<Signed<List>>,
-}
 
 /// An order that its reach's authority has signed.
 pub struct Checked {

@@ -15,9 +15,8 @@ use futures_util::future::join_all;
 use super::order::Checked;
 use crate::authority::delivery::Delivery;
 use crate::authority::erasure::conclude;
-use crate::authority::order::own_copy;
 use crate::authority::proofs::Proofs;
-use crate::authority::register::Register;
+use crate::authority::register::{Register, own_copy};
 use crate::authority::witness_client::{Courier, in_each};
 use crate::shared::system::{note, say};
 

@@ -8,15 +8,14 @@ use basin_protocol::disaster_recovery::{Draft, Evidence, Finding, Wishes};
 use basin_protocol::statement::Digest;
 use basin_reading::Member;
 
-use super::order::{Checked, RecoveryOrder, hash};
+use super::order::{Checked, hash};
 use super::words;
-use crate::authority::bundle::{Bundle, Chain};
+use crate::authority::bundle::{Bundle, Chain, RecoveryOrder};
 use crate::authority::checks::check_addresses;
 use crate::authority::key::load_authority;
-use crate::authority::order::is_confirmed;
 use crate::authority::register::Register;
 use crate::authority::sheet::read_entry;
-use crate::authority::signer::Signer;
+use crate::authority::signer::{Signer, is_confirmed};
 use crate::shared::system::{note, say};
 
 /// What the operator asks of a recovery, in every reach.

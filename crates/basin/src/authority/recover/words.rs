@@ -10,7 +10,8 @@ use basin_protocol::roster::{Amendment, KnownRoster, Recovery, Rosters};
 use basin_protocol::statement::Signed;
 use basin_reading::Member;
 
-use super::order::{Checked, RecoveryOrder};
+use super::order::Checked;
+use crate::authority::bundle::RecoveryOrder;
 use crate::authority::register::Register;
 use crate::authority::words::{change, place};
 use crate::shared::show;

@@ -9,23 +9,14 @@ use basin_node::config::read_toml;
 use basin_node::files::{self, PRIVATE_MODE};
 use basin_node::keys::{encrypted_copy, open_copy};
 use basin_reading::NodeKey;
-use serde::{Deserialize, Serialize};
 
-use super::file::{Record, Writer};
+use super::file::{Record, Saved, Writer};
 use crate::authority::bundle::Chain;
 use crate::authority::key::{new_passphrase, passphrase_of};
 use crate::authority::register::Register;
 use crate::authority::signer::Numbers;
 use crate::shared::desk_files::Enrolment;
 use crate::shared::system::{note, say};
-
-#[derive(Serialize, Deserialize)]
-pub struct Saved {
-    /// Encrypted PKCS #8, in PEM.
-    key: String,
-    /// Each with the number of the last list that was signed for it.
-    reaches: Vec<(Chain, u64)>,
-}
 
 pub fn make(key_path: &Path, desk: Option<&Path>, output: &Path) -> Result<()> {
     let registers = desk.map(Register::open_any).transpose()?.unwrap_or_default();

@@ -15,11 +15,11 @@ use std::path::{self, Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use basin_node::files::sync_parent;
 use basin_protocol::statement::{Digest, decode, encode};
-use basin_reading::{Epoch, Signature, SignedPage};
+use basin_reading::{Epoch, ReachId, Schedule, Signature, SignedPage};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
-use super::{authority, history};
+use crate::authority::bundle::Chain;
 
 const HEADER: &[u8; 16] = b"basin backup v1\n";
 /// Room for decades of rosters. It bounds the memory that a damaged length can take.
@@ -27,9 +27,9 @@ const MAX_BODY_BYTES: u32 = 1 << 29;
 
 #[derive(Serialize, Deserialize)]
 pub enum Record {
-    Authority(authority::Saved),
+    Authority(Saved),
     /// The pages and readings that follow are of this reach.
-    Reach(history::Reach),
+    Reach(Reach),
     Pages(Vec<SignedPage>),
     /// Each with its level in millimetres.
     Readings(Vec<(Epoch, i32, Signature)>),
@@ -37,6 +37,22 @@ pub enum Record {
     FromTheStart,
     /// The witnesses' word for the key and the first epoch. A witness checks it by its rosters as it starts.
     ProofOfKey(Vec<u8>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Saved {
+    /// Encrypted PKCS #8, in PEM.
+    pub key: String,
+    /// Each with the number of the last list that was signed for it.
+    pub reaches: Vec<(Chain, u64)>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Reach {
+    pub id: ReachId,
+    pub schedule: Schedule,
+    pub charter: Digest,
+    pub key: [u8; 32],
 }
 
 fn chained(before: [u8; 32], body: &[u8]) -> [u8; 32] {

@@ -19,13 +19,12 @@ use basin_node::{Charters, Home, WitnessConfig};
 use basin_protocol::consensus::Settled;
 use basin_protocol::log;
 use basin_protocol::roster::Rosters;
-use basin_protocol::statement::{Digest, decode};
-use basin_reading::{Epoch, GroupKey, Outcome, ReachId, Reading, Schedule, SignedReading};
+use basin_protocol::statement::decode;
+use basin_reading::{Epoch, GroupKey, Outcome, ReachId, Reading, SignedReading};
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
 
 use super::coverage::Coverage;
-use super::file::{Reader, Record, Writer};
+use super::file::{Reach, Reader, Record, Writer};
 use crate::shared::show;
 use crate::shared::source::newest_page;
 use crate::shared::system::{block_on, note, now_ms, run_program, say};
@@ -34,14 +33,6 @@ use crate::upkeep::Programs;
 /// So many of the newest epochs may still lack an outcome.
 const OPEN_EPOCHS: u64 = 8;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Reach {
-    id: ReachId,
-    schedule: Schedule,
-    charter: Digest,
-    key: [u8; 32],
-}
 
 pub fn make(config: &Path, output: &Path) -> Result<()> {
     let (config, mut charters) = (WitnessConfig::load(config)?, Charters::default());

@@ -1,7 +1,8 @@
 use std::fs;
 
 use basin_protocol::Identity;
-use basin_reading::{Page, SignedPage};
+use basin_protocol::statement::Digest;
+use basin_reading::{Page, Schedule, SignedPage};
 
 use super::*;
 

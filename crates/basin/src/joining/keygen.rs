@@ -9,7 +9,7 @@ use basin_node::keys::create_signer;
 use basin_protocol::Identity;
 use basin_reading::{Member, NodeKey};
 
-use super::key::{load_authority, new_passphrase};
+use crate::authority::key::{load_authority, new_passphrase};
 use crate::shared::system::say;
 
 #[derive(clap::Args)]
