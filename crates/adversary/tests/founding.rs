@@ -150,3 +150,24 @@ fn k4_witnesses_that_all_lose_their_disks_and_pins_found_no_second_key() {
     world.assert_promises_kept();
     assert_eq!(world.history.keys.len(), 1);
 }
+
+/// So it is for every founder of a reach that was founded up to data format 9.
+#[test]
+fn k4_a_founder_that_has_no_key_and_is_shown_no_proof_asks_for_its_pinned_key() {
+    const ADVICE: &str = "copy the reach's key";
+    let mut world = World::signing(Plan::of(5, 4));
+    world.intercept(|letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Log(board::Message::Post(post))) if matches!(*post, Post::Founded(_)) => {
+            Fate::Drop
+        }
+        _ => Fate::Pass,
+    });
+    let key = world.node_mut(0).pinned_key.take();
+    world.restart_on(0, Default::default());
+    assert!(world.run_until(60_000, |it| it.warns(0, ADVICE)) && !world.holds_share(0));
+
+    world.node_mut(0).pinned_key = key;
+    world.restart(0);
+    assert!(world.run_until(60_000, |it| it.holds_share(0)));
+    assert!(!world.warns(0, ADVICE));
+}

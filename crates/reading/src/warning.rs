@@ -104,6 +104,11 @@ pub enum Warning {
          commissioned anew, that is the old key: see docs/keys.md"
     )]
     PinnedKeyUnfounded,
+    #[error(
+        "no witness has shown the founders' proof of the key. If release 0.2.0 founded this reach, \
+         copy the reach's key beside this node's identity, and restart it: see docs/keys.md"
+    )]
+    FoundingUnproved,
     #[error("this station holds no share of the newest sharing")]
     NoShare,
     #[error("{0} older sharings are not erased, since not all confirm: order `retire`")]
@@ -255,7 +260,7 @@ impl Warning {
             OtherCharter(_) | BadCharter(_) => Code::Charter,
             Unopened(_) | Stopped { .. } | Departed => Code::NotServing,
             Overloaded => Code::Overloaded,
-            PinnedKeyUnfounded | KeyUnproved | KeyRefused(_) => Code::Key,
+            PinnedKeyUnfounded | FoundingUnproved | KeyUnproved | KeyRefused(_) => Code::Key,
             NoShare | Unerased(_) | SharingsFail(_) | NotRebuildable | FewShares { .. } => {
                 Code::Shares
             }

@@ -7,9 +7,10 @@ use std::path::Path;
 
 use basin_api::client::Client;
 use basin_api::wire::ReachJson;
+use basin_cluster::Blueprint;
 use basin_node::CharterFile;
 use basin_node::config::read_toml;
-use basin_reading::ReachId;
+use basin_reading::{ReachId, WitnessQuorum};
 use futures_util::future::join_all;
 
 use crate::shared::desk_files::Enrolment;
@@ -17,7 +18,7 @@ use crate::shared::relays::PATIENCE;
 use crate::shared::system::note;
 
 /// At a desk, warns of each reach with a key that the witnesses serve, and the desk or a relay lacks.
-/// It takes two witnesses, where there are two, since one may lie.
+/// It takes the word of more witnesses than may lie.
 pub async fn warn_of_missing_reaches(desk: &Path) {
     let Ok(Enrolment { witnesses, relays, .. }) = read_toml(&Enrolment::path_in(desk)) else {
         return;
@@ -29,7 +30,9 @@ pub async fn warn_of_missing_reaches(desk: &Path) {
             served.entry(reach).or_default().insert(witness);
         }
     }
-    let enough = witnesses.len().min(2);
+    // The enrolment may list several groups of witnesses, of which only one serves a reach.
+    let enough =
+        WitnessQuorum::of(witnesses.len().min(Blueprint::DEFAULT_WITNESSES.into())).one_honest();
     served.retain(|_, witnesses| witnesses.len() >= enough);
     let charters = CharterFile::find_in(desk).into_iter().flatten();
     let known =

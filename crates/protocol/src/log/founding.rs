@@ -103,6 +103,11 @@ impl Log {
         })
     }
 
+    /// Whether it has been shown a key, and no proof. A reach of an earlier release has none to show.
+    pub fn awaits_the_proof(&self) -> bool {
+        self.has_refused_a_key && self.key().is_none()
+    }
+
     /// Whether this record would have it pin a key that the founders have not been shown to sign.
     ///
     /// A reach that was founded up to data format 9 has no proof. So one who comes later, and has not
