@@ -1,145 +1,210 @@
-"""Founds a basin on loopback, and measures it in calm. Then it gives each witness only a part of
-the CPU that it has needed, and takes all stations away and brings them back. Every signature is
-checked."""
+"""One run of `scripts/bench-overload`. Its spans follow each other by the clock alone."""
 
 import argparse
 import contextlib
+import json
 import os
-import random
 import signal
+import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from dataclasses import replace
 from pathlib import Path
 
 from ..bench.listener import listening
-from ..client.survey import await_keys
-from ..cluster import RELAY, STATION
-from ..history import HistoryWriter, now_ms, read_history
-from ..reading import Reach
-from ..rig.basin import RELEASE_BINARIES, Basin, Plan, RigError, exit_on_signals
-from ..rig.rivers import Gauges, synthetic_river
-from ..rig.usage import cpu_ms, memory_bytes
+from ..client.http import get
+from ..client.survey import sweep
+from ..cluster import RELAY, STATION, WITNESS, Process
+from ..history import Fault, HistoryWriter, now_ms, read_history, sleep_until
+from ..judge import judge
+from ..reading import Reach, parse_json
+from ..rig import sandbox
+from ..rig.basin import Basin, RigError, exit_on_signals, kill_and_wait
+from ..rig.usage import memory_bytes
+from . import report
 from .arrivals import Arrivals
-from .quota import limited
+from .machine import Machine
+from .options import parse_options
+from .report import Span
+from .scene import Scene
 
-KEY_WAIT_MS = 600_000
-WARM_UP_EPOCHS = 5
-RECOVERY_EPOCHS = 4
-RETURN_WAIT_S = 40
-
-
-def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser("scripts/bench-overload", description=__doc__)
-    add = parser.add_argument
-    add("--bin", type=Path, default=RELEASE_BINARIES, help="the directory of the programs")
-    add("--reaches", type=int, default=32)
-    add("--stations", type=int, default=30)
-    add("--epochs", type=int, default=12, help="measured in calm, and under each overload")
-    add("--times", type=float, nargs="*", default=[2], help="overloads: need over CPU (takes root)")
-    add("--lying-reaches", type=int, default=0, help="so many have as many liars as may be")
-    add("--strategy", default="flood", help="of those liars")
-    add("--away-s", type=float, default=0, help="freeze every station for so long")
-    add("--keep", type=Path, help="keep the basin and its logs in this new directory")
-    return parser.parse_args()
+KEY_WAIT_S = 300
+"""For one more key."""
+DEAD_WITNESS = "w1"
 
 
-class Trial:
-    def __init__(self, basin: Basin, history: Path, reaches: dict[str, Reach]) -> None:
-        self._basin, self._history, self._reaches = basin, history, reaches
-        self._witnesses = basin.pids(basin.plan.witness_names())
-        self._period_s = basin.plan.period_ms / 1000
-        self._spans: list[tuple[str, float, int]] = []
+class Run:
+    def __init__(self, options: argparse.Namespace, basin: Basin, history: HistoryWriter) -> None:
+        self._options, self._basin, self._history = options, basin, history
+        self.machine = Machine(basin, options)
+        self.spans: list[Span] = []
+        self.reaches: dict[str, dict[str, Reach]] = {}
+        """By the relay that serves them."""
+        self.began_ms = self._at_ms = now_ms()
 
-    def wait(self, epochs: float) -> None:
-        time.sleep(epochs * self._period_s)
+    def start(self) -> None:
+        self.began_ms = now_ms()
+        self.machine.start()
+        self._history.append(
+            Fault("up", list(self._basin.cluster.processes), self.began_ms, now_ms())
+        )
 
-    def watch(self, title: str, epochs: int) -> float:
-        """Returns the cores that a witness has used meanwhile."""
-        began_ms, before_ms = now_ms(), sum(map(cpu_ms, self._witnesses))
-        self.wait(epochs)
-        used_ms = (sum(map(cpu_ms, self._witnesses)) - before_ms) / len(self._witnesses)
-        cores, each_ms = used_ms / (now_ms() - began_ms), used_ms / epochs / len(self._reaches)
-        self._spans.append((f"{title} ({cores:.3f} cores, {each_ms:.1f} ms)", began_ms, epochs))
-        return cores
+    def await_keys(self) -> None:
+        known, news_s = 0, time.monotonic()
+        while known < self._options.reaches:
+            time.sleep(1)
+            self.machine.check_stations()
+            for relay in self._basin.cluster.with_role(RELAY):
+                if (answer := get(relay, "/v1/reaches")).status == 200:
+                    listed = map(Reach.parse, parse_json(answer.body, list))
+                    self.reaches[relay.name] = {it.reach: it for it in listed}
+            before, known = known, sum(map(len, self.reaches.values()))
+            if known > before:
+                news_s = time.monotonic()
+            elif time.monotonic() > news_s + KEY_WAIT_S:
+                raise RigError(f"only {known} reaches have a key")
+        used_ms = self.machine.used(False).cpu_ms
+        each = (f"{name} {ms / self._options.group_size:.0f}" for name, ms in used_ms.items())
+        took_s = (now_ms() - self.began_ms) / 1000
+        print(f"all keys after {took_s:.0f} s; CPU ms a reach: {', '.join(each)}", flush=True)
+        everyone = (reach for group in self.reaches.values() for reach in group.values())
+        last_ms = max(it.tick_ms(it.first_epoch) for it in everyone)
+        # Several machines need one moment that all of them know.
+        self._at_ms = last_ms if self._options.host else max(last_ms, now_ms())
 
-    @contextlib.contextmanager
-    def counting(self, title: str) -> Iterator[None]:
-        """Counts the epoch that is open as the block begins, and those that begin in it."""
-        period_ms = self._basin.plan.period_ms
-        began_ms = now_ms() - period_ms
-        yield
-        self._spans.append((title, began_ms, int(now_ms() // period_ms - began_ms // period_ms)))
+    def perform(self) -> None:
+        options, machine = self._options, self.machine
+        self._wait(options.warm_up)
+        calm = self._watch("calm", options.calm_epochs).used
+        if options.dead_witness:
+            self._log("kill", [DEAD_WITNESS])
+            kill_and_wait(
+                [pid for it, pid in machine.running(WITNESS).items() if it == DEAD_WITNESS]
+            )
+            calm = self._watch(f"{DEAD_WITNESS} dead", options.calm_epochs).used
+        for times in options.times:
+            with machine.short(calm, times):
+                self._watch(f"{times:g} times the capacity", options.epochs, times)
+            with machine.short(calm, options.busy):
+                self._watch("after that", options.recovery_epochs, options.busy)
+        if options.away_s:
+            stations = [it.name for it in self._basin.cluster.with_role(STATION)]
+            with machine.short(calm, options.busy):
+                self._log("pause", stations)
+                machine.signal_stations(signal.SIGSTOP)
+                self._wait(options.away_s * 1000 / options.period_ms)
+                machine.signal_stations(signal.SIGCONT)
+                self._log("resume", stations)
+                self._watch("the stations' return", options.recovery_epochs, options.busy)
+        self._wait(1.5)
 
-    def overload(self, cores: float, times: float, epochs: int) -> None:
-        with limited(self._witnesses, len(self._witnesses) * cores / times):
-            self.watch(f"{times:g} times the capacity", epochs)
-            self.wait(1)
-        for number in range(1, RECOVERY_EPOCHS):
-            self.watch(f"  epoch {number} after", 1)
+    def _log(self, action: str, names: list[str]) -> None:
+        """Another machine may do its part a little earlier or later."""
+        self._history.append(Fault(action, names, self._at_ms - 100, now_ms() + 1000))
 
-    def take_stations_away(self, away_s: float) -> float:
-        """Returns when they came back."""
-        pids = self._basin.pids([it.name for it in self._basin.cluster.with_role(STATION)])
-        for number, wait_s in ((signal.SIGSTOP, away_s), (signal.SIGCONT, RETURN_WAIT_S)):
-            signalled_ms = now_ms()
-            for pid in pids:
-                os.kill(pid, number)
-            time.sleep(wait_s)
-        return signalled_ms
+    def _wait(self, epochs: float) -> None:
+        self._at_ms += epochs * self._options.period_ms
+        sleep_until(self._at_ms)
 
-    def report(self, moments_ms: dict[str, float]) -> None:
-        self.wait(1.5)
-        arrivals = Arrivals(read_history(self._history), self._reaches)
-        lying = {it.reach for it in self._basin.cluster.processes.values() if it.liar}
-        honest = [it for name, it in self._reaches.items() if name not in lying]
-        counted = honest or list(self._reaches.values())
-        for title, began_ms, epochs in self._spans:
-            print(f"{title}: {arrivals.describe(counted, began_ms, epochs)}")
-        for title, since_ms in moments_ms.items():
-            print(f"all sign {arrivals.all_signed_s(since_ms):.1f} s after {title}")
-        pid = self._witnesses[0]
-        threads, files = (len(os.listdir(f"/proc/{pid}/{it}")) for it in ("task", "fd"))
-        now_mib, peak_mib = (memory_bytes(pid, it) >> 20 for it in ("VmRSS", "VmHWM"))
-        print(f"a witness has {threads} threads, {files} files, {now_mib} MiB (peak {peak_mib})")
+    def _watch(self, title: str, epochs: int, times: float | None = None) -> Span:
+        began_ms, before, asking = self._at_ms, self.machine.used(not times), None
+        self._wait(epochs - 1)
+        if self._options.ask:
+            names = {"BASIN": str(self._basin.directory), "SPAN": title}
+            asking = subprocess.Popen(self._options.ask, shell=True, env=os.environ | names)
+        self._wait(1)
+        span = Span(title, began_ms, epochs, (before, self.machine.used(not times)), times)
+        self.spans.append(span)
+        costs = report.costs(span, self._options.group_size, self._options.period_ms)
+        print(f"{title}, with what each epoch of a reach cost:\n{costs}", flush=True)
+        if asking and asking.poll() is None:
+            print("  the command has not ended yet")
+        return span
+
+    def describe_servers(self) -> None:
+        for name, pid in (self.machine.running(WITNESS) | self.machine.running(RELAY)).items():
+            threads, files = (len(os.listdir(f"/proc/{pid}/{it}")) for it in ("task", "fd"))
+            now_mib, peak_mib = (memory_bytes(pid, it) >> 20 for it in ("VmRSS", "VmHWM"))
+            print(f"{name} has {threads} threads, {files} files, {now_mib} MiB (peak {peak_mib})")
+
+    def collect(self, relay: Process) -> None:
+        """The relay's own record of every epoch, which the judge holds against its stream."""
+        reaches = self.reaches[relay.name]
+        for reach in reaches.values():
+            self._history.append(reach)
+        for answer in sweep([relay], reaches, self.began_ms, now_ms()):
+            self._history.append(answer)
 
 
-def run(options: argparse.Namespace, directory: Path) -> None:
-    plan, draw = Plan(options.reaches, options.stations, relays=1), random.Random(1)
-    (traces := directory / "traces").mkdir(parents=True)
-    for number, reach in enumerate(plan.reach_names()):
-        names = plan.station_names(reach)
-        Gauges(duration_s=600).write(traces, names, synthetic_river(draw), draw)
-        if number < options.lying_reaches:
-            plan.liars.update(dict.fromkeys(names[: (len(names) - 1) // 2], options.strategy))
+def conclude(
+    run: Run, scene: Scene, basin: Basin, history: Path, options: argparse.Namespace
+) -> int:
+    """Returns the number of wrong answers."""
+    records = list(read_history(history, *([options.faults] if options.faults else [])))
+    reaches = {it.reach: it for it in records if isinstance(it, Reach)}
+    arrivals = Arrivals(records, reaches)
+    for span in run.spans:
+        print(report.timeliness(span, arrivals, list(reaches.values()), scene))
+    if options.json:
+        spans = {
+            f"{number} {span.title}": {
+                name: {"kind": scene.kind(name), **report.figures(span, arrivals, reach)}
+                for name, reach in reaches.items()
+            }
+            for number, span in enumerate(run.spans, start=1)
+        }
+        options.json.write_text(json.dumps(spans, indent=1) + "\n")
+    here = {
+        n: it for n, it in basin.cluster.processes.items() if not it.reach or it.reach in reaches
+    }
+    verdict = judge(records, replace(basin.cluster, processes=here), basin.plan.tolerance_mm)
+    wrong = [it for it in verdict.breaches if not it.rule.is_about_time]
+    for breach in wrong[:10]:
+        print(f"WRONG: {breach.rule.value}: {breach.detail}")
+    print(f"{sum(verdict.checked.values())} checks, {len(wrong)} wrong answers")
+    return len(wrong)
+
+
+def benchmark(options: argparse.Namespace, directory: Path) -> int:
+    scene, path = Scene(options), directory / "history.jsonl"
+    if not options.host:
+        scene.lay_out(directory / "basin")
+    if options.lay_out:
+        return 0
+    path.unlink(missing_ok=True)
     with (
-        HistoryWriter(directory / "history.jsonl") as history,
-        Basin(directory / "basin", plan, options.bin) as basin,
+        HistoryWriter(path) as history,
+        Basin(directory / "basin", scene.plan, options.bin) as basin,
     ):
-        launch = basin.launch(traces, history)
-        moments_ms = {"`up` began": launch.began_ms, "`up` ended": launch.done_ms}
-        with listening(basin.cluster.with_role(RELAY)[0], history.path):
-            trial = Trial(basin, history.path, await_keys(basin.cluster, now_ms() + KEY_WAIT_MS))
-            trial.wait(WARM_UP_EPOCHS)
-            cores = trial.watch("calm", options.epochs)
-            for times in options.times:
-                trial.overload(cores, times, options.epochs)
-            if options.away_s:
-                moments_ms["the stations' return"] = trial.take_stations_away(options.away_s)
-            trial.report(moments_ms)
+        run = Run(options, basin, history)
+        relays = run.machine.own(RELAY)
+        run.start()
+        with contextlib.ExitStack() as listeners:
+            for relay in relays:
+                listeners.enter_context(listening(relay, path))
+            run.await_keys()
+            run.perform()
+        run.describe_servers()
+        for relay in relays:
+            run.collect(relay)
+        if options.host:
+            # The relays' machines are still asking, and need the others for that.
+            time.sleep(2 * options.period_ms / 1000)
+    return int(bool(relays and conclude(run, scene, basin, path, options)))
 
 
 def main() -> int:
     options = parse_options()
+    if options.short_of == "link":
+        sandbox.enter("basincheck.overload")
     exit_on_signals()
     try:
         with tempfile.TemporaryDirectory(prefix="overload-") as directory:
-            run(options, options.keep or Path(directory))
-    except (OSError, ValueError, RigError) as error:
+            return benchmark(options, (options.keep or Path(directory)).resolve())
+    except (OSError, ValueError, RigError, subprocess.SubprocessError) as error:
         print(f"error: {error}", file=sys.stderr)
         return 2
-    return 0
 
 
 if __name__ == "__main__":

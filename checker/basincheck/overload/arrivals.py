@@ -34,6 +34,11 @@ class Arrivals:
         )
         return (max(firsts_ms) - since_ms) / 1000
 
+    def are_on_time(self, reach: Reach, from_ms: float, epochs: int) -> list[bool]:
+        """For each of so many epochs, from the first whose tick is after that time."""
+        first = reach.epoch_at(from_ms) + 1
+        return [self._states.get((reach.reach, first + it)) == ON_TIME for it in range(epochs)]
+
     def describe(self, reaches: list[Reach], from_ms: float, epochs: int) -> str:
         """Of so many epochs of each reach, from the first whose tick is after that time."""
         counts: Counter[str] = Counter()

@@ -192,7 +192,7 @@ class Basin:
             program, *arguments = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
         except (OSError, ValueError):
             return False
-        is_basin = Path(program).name in ("basin", "basin-liar")
+        is_basin = Path(program).name in ("basin", "basin-liar", "basin-load")
         return is_basin and any(f"{self.directory}/" in f"{each}/" for each in arguments)
 
 

@@ -77,6 +77,8 @@ class Gauges:
     errors_mm: dict[str, int] = field(default_factory=dict)
     need_tables: bool = False
     """Whether they agree only through `section_table`."""
+    from_s: int = 0
+    """When the first row is, after the basin's `trace_start_ms`. The river begins then."""
 
     def write(self, directory: Path, names: list[str], river: River, draw: random.Random) -> None:
         seconds = list(range(0, self.duration_s + ROW_SECONDS, ROW_SECONDS))
@@ -88,4 +90,4 @@ class Gauges:
                 for at_s in seconds
             ]
             shown_mm = _stages_mm(name, levels_mm) if self.need_tables else levels_mm
-            Trace(seconds, shown_mm).write(directory / f"{name}.csv")
+            Trace([self.from_s + it for it in seconds], shown_mm).write(directory / f"{name}.csv")

@@ -14,7 +14,6 @@ from ..bench.listener import listening
 from ..client.survey import await_keys
 from ..cluster import RELAY
 from ..history import HistoryWriter, now_ms
-from ..overload.__main__ import KEY_WAIT_MS, Trial
 from ..overload.quota import limited
 from ..rig import sandbox
 from ..rig.basin import RELEASE_BINARIES, Plan, RigError, exit_on_signals
@@ -22,7 +21,9 @@ from ..rig.links import Link, Links
 from ..rig.rivers import Gauges, synthetic_river
 from .modems import Modems
 from .stations import TwoLinkBasin
+from .trial import Trial
 
+KEY_WAIT_MS = 600_000
 FAR = Link(60, 140, loss=0.02)
 WAYS = {"silently": Modems.set_first_tower, "interface": Modems.set_first_interface}
 

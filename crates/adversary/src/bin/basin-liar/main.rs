@@ -1,18 +1,17 @@
 //! A hostile station, witness or relay, for tests: the real daemon around a lying machine.
 
-mod fellows;
 mod http;
 
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use basin_adversary::fellows::Fellows;
 use basin_adversary::liar::{Liar, Strategy};
 use basin_node::{CharterFile, Hooks, StationConfig, WitnessConfig};
 use basin_reading::Roster;
 use basin_relay::Relay;
 use clap::{Args, Parser};
 
-use self::fellows::Fellows;
 use self::http::Forger;
 
 /// A hostile member of a basin, for tests. `basin up --liars FILE` starts these.

@@ -6,12 +6,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use basin_adversary::liar::Gang;
 use basin_cluster::parse_station_name;
 use basin_node::{StationConfig, WitnessConfig, keys};
 use basin_protocol::{Identity, Setup};
 use basin_reading::ReachId;
 use serde::Deserialize;
+
+use crate::liar::Gang;
 
 #[derive(Deserialize)]
 struct Entry {
@@ -27,8 +28,16 @@ impl Fellows {
         let read = || anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
         let entries: BTreeMap<String, Entry> =
             read().with_context(|| format!("cannot read {}", path.display()))?;
+        Self::of(entries.into_iter().map(|(name, it)| (name, it.config)), only)
+    }
+
+    /// The same, from each liar's name and configuration.
+    pub fn of(
+        liars: impl Iterator<Item = (String, PathBuf)>,
+        only: Option<ReachId>,
+    ) -> Result<Self> {
         let mut fellows = Vec::new();
-        for (name, Entry { config }) in entries {
+        for (name, config) in liars {
             let reach = parse_station_name(&name).ok().map(|(reach, _)| reach);
             let identity = match reach {
                 Some(_) if only.is_some() && reach != only => continue,
