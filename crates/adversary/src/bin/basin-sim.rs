@@ -50,7 +50,7 @@ struct Extent {
 
 const DEFAULT_SEEDS: u64 = 100;
 
-fn main() -> ExitCode {
+pub fn main() -> ExitCode {
     let tally = match Command::parse() {
         Command::Run { extent, choices } => run(&extent, &choices),
         Command::Replay { seed, choices } => replay(seed, &choices),
