@@ -37,6 +37,12 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
         parser.error("--nat needs --links")
     if not 0 <= options.burst_loss <= 100 or (options.burst_loss and not options.links):
         parser.error("--burst-loss is a percentage, and needs --links")
+    if not 0 <= options.stalls <= 20 or (options.stalls != 1 and not options.links):
+        parser.error("--stalls is at most 20, and needs --links")
+    if options.rebooting and (options.attach or options.kill or options.swap):
+        parser.error("--rebooting does not go with --attach, --kill or --swap")
+    if options.flood_spread_mm and (options.flood or options.traces or options.pick != "first"):
+        parser.error("--flood-spread-mm does not go with --flood, --traces or --pick random")
     if options.remap_ms is not None and (options.remap_ms < 1 or not options.nat):
         parser.error("--remap-ms is at least 1, and needs --nat")
     if options.restart_epochs is not None and (options.restart_epochs < 1 or options.attach):
@@ -80,6 +86,7 @@ def _add_links(add) -> None:
     add("--nat", action="store_true", help="also put the stations behind a carrier's NAT")
     add("--remap-ms", type=int, help="the NAT gives each station new ports this often")
     add("--burst-loss", type=int, default=0, help="percent lost for a twelfth of a radio's time")
+    add("--stalls", type=int, default=1, help="radios stall so many times as often as usual")
 
 
 def _add_faults(add) -> None:
@@ -89,6 +96,7 @@ def _add_faults(add) -> None:
     # check the deadline. No gain was measured (journal/bug-52-worst-liars-on-stalling-radios.md).
     add("--lying-witness", action="store_true", help="w1 lies too; it leads one epoch in four")
     add("--strategy", default="mixed", help="how they lie")
+    add("--habits", default="", help="for `patient` liars: options as for `basin-sim measure`")
     add("--liar-error-mm", type=int, default=1000, help="how much too high their gauges read")
     add(
         "--pick",
@@ -101,6 +109,7 @@ def _add_faults(add) -> None:
         choices=("leader", "any"),
         help="mid-run: an epoch's first coordinator, or a station",
     )
+    add("--rebooting", type=int, default=0, help="stations that are down one epoch in three")
     add("--restart-epochs", type=int, help="restart the next witness once in so many epochs")
     # Gains the price of a swap, and tells the judge of it, which otherwise counted 303 wrong
     # answers (journal/first-design-performance.md). Off, since its bytes would hide an epoch's.
@@ -113,4 +122,9 @@ def _add_river(add) -> None:
     add("--traces", type=Path, metavar="DIR", help="a STATION.csv for each station")
     add("--flood", type=Path, metavar="CSV", help="one real gauge's record, for every reach")
     add("--flood-at", choices=("steepest", "peak"), default="steepest", help="mid-run moment")
+    add(
+        "--flood-spread-mm",
+        type=int,
+        help="after the warm-up it rises 600 mm a minute, with honest gauges so far apart",
+    )
     add("--wave-seconds", type=float, default=60, help="how long its wave takes to cross a reach")

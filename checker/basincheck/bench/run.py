@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import itertools
+import os
 import random
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -28,6 +29,9 @@ KEY_WAIT_MS = 240_000
 MOST_THREADS = 128
 SAMPLE_AT = 0.9
 """How far through an epoch usage is read: the work is done, and the next tick is not delayed."""
+FLOOD_MM_PER_S = 10
+FOUNDING_S = 15
+"""About how long after its launch a small basin has its first epoch."""
 
 
 @dataclass
@@ -46,6 +50,10 @@ class Measurement:
     """What the link proxy counted, if there was one."""
 
 
+def _flood_mm(from_s: float, seconds: float) -> float:
+    return 3400 + FLOOD_MM_PER_S * max(0, seconds - from_s)
+
+
 class Bench:
     def __init__(self, options: argparse.Namespace, directory: Path, history: HistoryWriter):
         self._options = options
@@ -60,10 +68,15 @@ class Bench:
 
     def launch(self) -> Measurement:
         options, directory = self._options, self._directory
+        os.environ["BASIN_LIAR_HABITS"] = options.habits
         if not options.links:
             return self._launch()
         files = directory / "basin" / "cluster.json", directory / "links.jsonl"
-        troubles = {"remap_ms": options.remap_ms, "burst_loss": options.burst_loss}
+        troubles = {
+            "remap_ms": options.remap_ms,
+            "burst_loss": options.burst_loss,
+            "stalls": options.stalls,
+        }
         with Radios(options.links, *files, options.seed, options.nat, **troubles) as radios:
             return replace(self._launch(), link_reports=radios.reports())
 
@@ -142,6 +155,13 @@ class Bench:
                 middle_s = (options.warm_up + options.epochs / 2) * period_s
                 river = recorded_river(options.flood, options.flood_at, middle_s)
                 gauges = replace(gauges, crossing_s=options.wave_seconds)
+            elif options.flood_spread_mm:
+                honest_share = (plan.stations - options.liars - 1) / plan.stations
+                crossing_s = options.flood_spread_mm / FLOOD_MM_PER_S / honest_share
+                # The wave passes the liars before it comes to the first honest gauge.
+                lead_s = crossing_s * options.liars / plan.stations
+                river = partial(_flood_mm, FOUNDING_S + options.warm_up * period_s - lead_s)
+                gauges = replace(gauges, crossing_s=crossing_s)
             else:
                 river = synthetic_river(self._draw)
             spares = [self._swap_in[reach]] if self._swap_in else []
@@ -186,6 +206,11 @@ class Bench:
         if incoming := self._swap_in.get(reach.reach):
             outgoing = run.cluster.stations(reach.reach)[-1].name
             yield middle_ms, lambda: self._swap(run, outgoing, incoming)
+        honest = [it.name for it in run.cluster.stations(reach.reach) if not it.liar]
+        if names := [*filter(self._is_alive, honest)][: self._options.rebooting]:
+            for epoch in epochs[:-3:3]:
+                at_ms = reach.tick_ms(epoch) - reach.period_ms / 5
+                yield at_ms, partial(self._restart, *names, down_ms=reach.period_ms)
         if self._options.kill:
             yield middle_ms - reach.period_ms / 20, lambda: self._kill_one(run, reach)
 
@@ -200,11 +225,11 @@ class Bench:
             at_ms = reach.tick_ms(epoch) + self._draw.random() * reach.period_ms
             yield at_ms, partial(self._restart, name)
 
-    def _restart(self, name: str) -> None:
-        if self._is_alive(name):
-            self._faults.kill([name])
-            self._faults.start([name])
-            self._restarted.add(name)
+    def _restart(self, *names: str, down_ms: float = 0) -> None:
+        if alive := [*filter(self._is_alive, names)]:
+            with self._faults.killed(alive):
+                sleep_until(now_ms() + down_ms)
+            self._restarted.update(alive)
 
     @staticmethod
     def _follow(steps: list[tuple[float, Callable[[], None]]]) -> None:

@@ -91,9 +91,11 @@ class Radios:
         *,
         remap_ms: int | None = None,
         burst_loss: int = 0,
+        stalls: int = 1,
     ):
         options = [f"--seed={seed}", f"--burst-loss={burst_loss}", *(["--nat"] if nat else [])]
         options += [f"--remap-ms={remap_ms}"] if remap_ms else []
+        options += [f"--stalls={stalls}"] if stalls != 1 else []
         self._argv = [RELEASE_BINARIES / "basin-links", profile, cluster_json, *options]
         self._log = log
 

@@ -1,5 +1,6 @@
 //! `basin-sim measure` counts what it says that it counts.
 
+use basin_adversary::liar::Habits;
 use basin_adversary::sim::{Figures, Plan, Prices, Survey, World};
 use clap::Parser;
 
@@ -58,4 +59,34 @@ fn a_swap_is_unfinished_if_the_run_ends_before_its_cost_is_known() {
     assert_eq!((long.swaps.epochs(), long.swaps.missed), (1, 0));
     // At the least, a station reads 16 dealings of 16 commitments.
     assert!(long.swap_bytes > 16 * 16 * 32, "{long}");
+}
+
+#[test]
+fn a_gate_has_a_level_while_a_narrow_bracket_does() {
+    let levels = |options| {
+        let figures = measure(&format!("--links cellular --epochs 3 --warm-up 1 {options}"));
+        (figures.of_quality_1, figures.of_quality_6)
+    };
+    assert_eq!(levels("--flood-spread-mm 450"), (3, 0));
+    // Fifteen reports sign nothing, but make a bracket. Fourteen make none.
+    assert_eq!(levels("--dead 14 --liars 1 --lie silent"), (0, 3));
+    assert_eq!(levels("--dead 14 --liars 2 --lie silent"), (0, 0));
+}
+
+#[test]
+fn patient_liars_take_turns_beside_those_that_are_steadily_late() {
+    let habits: Habits =
+        "--reporters 11 --steadily-late 1 --stride 2 --wait-cycle-epochs 2".parse().unwrap();
+    let late = |epoch| Vec::from_iter((0..14).filter(|&rank| habits.reports_late(epoch, rank, 14)));
+    assert_eq!([0, 1, 2].map(late), [vec![11, 12, 13], vec![], vec![9, 10, 13]]);
+}
+
+#[test]
+fn quiet_liars_delay_nothing_and_late_ones_report_when_they_are_told_to() {
+    let median_ms = |habits| {
+        let options = format!("--links cellular --epochs 3 --liars 14 --lie patient {habits}");
+        measure(&options).latencies.quantile_ms(500).unwrap()
+    };
+    assert!(median_ms("--quiet-epochs 3") < 800);
+    assert!((1000..1800).contains(&median_ms("--spoil-epochs 0 --report-at-ms 900")));
 }

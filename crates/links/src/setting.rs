@@ -85,6 +85,16 @@ pub struct Setting {
     pub kbit_s: u64,
 }
 
+impl Setting {
+    /// The same radio, with stalls that begin so many times as often.
+    #[must_use]
+    pub fn with_stalls_times(self, factor: u32) -> Self {
+        let starts_ppm_per_s = |it: Spells| it.starts_ppm_per_s.saturating_mul(factor).min(MILLION);
+        let stalls = self.stalls.map(|it| Spells { starts_ppm_per_s: starts_ppm_per_s(it), ..it });
+        Self { stalls, ..self }
+    }
+}
+
 /// Stretches of time that come at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Spells {

@@ -33,6 +33,11 @@ impl Gang {
         }
     }
 
+    #[must_use]
+    pub fn with_habits(self, habits: Habits) -> Self {
+        Self { habits, ..self }
+    }
+
     pub fn has(&self, key: &NodeKey) -> bool {
         self.identities.contains_key(key)
     }

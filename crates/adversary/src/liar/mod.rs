@@ -34,6 +34,7 @@ mod habits;
 mod hoard;
 mod late_asks;
 mod late_bids;
+mod late_precommit;
 mod late_proposal;
 mod late_reports;
 mod mint;
@@ -102,10 +103,12 @@ pub struct Liar {
 
 impl Liar {
     pub fn new(setup: Setup, strategy: Strategy, gang: Gang) -> Self {
+        let habits = gang.habits;
+        let repertoire = strategy.parts().into_iter().map(|part| (part, part.tricks(&habits)));
         Self {
             plot: Plot::new(setup, gang),
             strategy,
-            repertoire: strategy.parts().into_iter().map(|part| (part, part.tricks())).collect(),
+            repertoire: repertoire.collect(),
             playing: None,
             deviations: 0,
         }

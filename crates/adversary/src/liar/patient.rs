@@ -4,7 +4,7 @@
 //! for the witnesses to close early. One liar in each attempt then keeps its share back, and hands it
 //! in once it is of no use. The gang's [`Habits`](super::Habits) vary all of that.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use basin_protocol::history;
 use basin_protocol::signing::{Call, Reply, Topic};
@@ -20,6 +20,8 @@ pub struct Patient {
     reports: Vec<Letter>,
     /// The attempts that fall to this liar, by coordinator, epoch and number.
     doomed: BTreeSet<(NodeKey, Epoch, u32)>,
+    /// How many of those it has answered in this epoch, by coordinator.
+    answers: BTreeMap<NodeKey, usize>,
     /// The shares that it hands in once their epoch is signed.
     held: Vec<(Epoch, Letter)>,
 }
@@ -43,6 +45,7 @@ impl Patient {
 impl Trick for Patient {
     fn open(&mut self, plot: &mut Plot) {
         self.reports.clear();
+        self.answers.clear();
         self.doomed.retain(|(_, epoch, _)| epoch + 1 >= plot.epoch());
         self.held.retain(|(epoch, _)| epoch + 1 >= plot.epoch());
     }
@@ -86,12 +89,25 @@ impl Trick for Patient {
             return Some(letter);
         };
         let Topic::Reading(epoch) = reply.topic else { return Some(letter) };
+        let coordinator = *letter.to.first()?;
         match reply.share {
-            Some((number, _)) if self.doomed.remove(&(*letter.to.first()?, epoch, number)) => {
+            Some((number, _)) if self.doomed.remove(&(coordinator, epoch, number)) => {
+                let answers = self.answers.entry(coordinator).or_default();
+                *answers += 1;
+                if *answers <= habits.good_answers {
+                    return Some(letter);
+                }
                 self.spoil(plot, epoch, reply, letter);
                 None
             }
             _ => (!habits.abstains(epoch, rank, liars)).then_some(letter),
+        }
+    }
+
+    fn act(&mut self, plot: &mut Plot) {
+        let at_ms = plot.gang.habits.report_at_ms.filter(|_| !self.reports.is_empty());
+        if at_ms.is_some_and(|it| plot.has_come(plot.tick_ms() + it)) {
+            self.reports.drain(..).for_each(|letter| plot.post(letter));
         }
     }
 }

@@ -149,8 +149,10 @@ impl Plot {
         self.instance.epoch
     }
 
+    /// Whether the reach has begun, and the gang's quiet epochs are over.
     pub fn has_begun(&self) -> bool {
-        self.known().log.state().founding.is_some_and(|it| it.first_epoch <= self.epoch())
+        let founding = self.known().log.state().founding;
+        founding.is_some_and(|it| it.first_epoch + self.gang.habits.quiet_epochs <= self.epoch())
     }
 
     pub fn roster(&self) -> Arc<KnownRoster> {

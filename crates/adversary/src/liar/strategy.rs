@@ -6,7 +6,6 @@ use std::str::FromStr;
 use basin_protocol::statement::Digest;
 use basin_reading::{Epoch, Roster};
 
-use super::Tricks;
 use super::bad_coordinator::BadCoordinator;
 use super::bad_dealer::BadDealer;
 use super::bad_keeper::BadKeeper;
@@ -24,6 +23,7 @@ use super::forged_proposals::ForgedProposals;
 use super::hoard::Hoard;
 use super::late_asks::LateAsks;
 use super::late_bids::LateBids;
+use super::late_precommit::LatePrecommit;
 use super::late_proposal::LateProposal;
 use super::late_reports::LateReports;
 use super::no_oath::NoOath;
@@ -37,6 +37,7 @@ use super::slander::Slander;
 use super::stall_signing::StallSigning;
 use super::two_faces::TwoFaces;
 use super::two_views::TwoViews;
+use super::{Habits, Tricks};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Strategy {
@@ -105,7 +106,7 @@ impl Strategy {
     }
 
     /// Earlier tricks see a letter first.
-    pub(super) fn tricks(self) -> Tricks {
+    pub(super) fn tricks(self, habits: &Habits) -> Tricks {
         match self {
             Self::Silent => tricks![Silent],
             Self::Equivocate => tricks![
@@ -173,13 +174,18 @@ impl Strategy {
                 StallSigning::default()
             ],
             Self::Slander => tricks![Slander::default(), BadRecords::default()],
-            Self::Patient => tricks![
-                Patient::default(),
-                NoOath,
-                Drag::Wholly,
-                TwoViews::at_the_last_moment(),
-                BadCoordinator::stalling()
-            ],
+            Self::Patient => match habits.precommit_after_ms {
+                Some(by_ms) => {
+                    tricks![Patient::default(), LatePrecommit { by_ms }, BadCoordinator::stalling()]
+                }
+                None => tricks![
+                    Patient::default(),
+                    NoOath,
+                    Drag::Wholly,
+                    TwoViews::at_the_last_moment(),
+                    BadCoordinator::stalling()
+                ],
+            },
             Self::Mixed => tricks![],
         }
     }

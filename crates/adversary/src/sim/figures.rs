@@ -1,16 +1,27 @@
 //! What a [`Survey`](super::Survey) found, in sums to which more reaches can be added.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+
+use basin_protocol::statement::Digest;
 
 use super::{Content, Latencies, Traffic};
 
 const MISSES_SHOWN: usize = 32;
+/// A minute, ten minutes and an hour, at the usual period.
+pub(super) const FIRST_EPOCHS: [u64; 3] = [12, 120, 720];
 
 #[derive(Clone, Debug, Default)]
 pub struct Figures {
     /// At a relay.
     pub latencies: Latencies,
+    /// Of each reach's first 12, 120 and 720 measured epochs, if it ran for longer.
+    pub early: [Latencies; 3],
+    /// Epochs that by their deadline gave a dam the signed level, and those that gave it one from a bracket.
+    pub of_quality_1: u64,
+    pub of_quality_6: u64,
+    /// Of all that each reach sent, by its seed.
+    pub fingerprints: BTreeMap<u64, [u8; 32]>,
     /// Each missed epoch: its reach's seed, and how many measured epochs came before it.
     pub missed: BTreeSet<(u64, u64)>,
     /// Of the epoch in which the leader died, and of the next two.
@@ -72,6 +83,10 @@ impl Figures {
     pub(super) fn plus(mut self, other: Self) -> Self {
         self.latencies.merge(&other.latencies);
         self.after_death.iter_mut().zip(&other.after_death).for_each(|(sum, it)| sum.merge(it));
+        self.early.iter_mut().zip(&other.early).for_each(|(sum, it)| sum.merge(it));
+        self.of_quality_1 += other.of_quality_1;
+        self.of_quality_6 += other.of_quality_6;
+        self.fingerprints.extend(other.fingerprints);
         self.missed.extend(other.missed);
         self.errors_mm.extend(other.errors_mm);
         self.breaches.extend(other.breaches);
@@ -103,6 +118,15 @@ impl fmt::Display for Figures {
         let Self { latencies, errors_mm, sleepers_awake, liars_graded, liars_flagged, .. } = self;
         let slowest_s = |times: &Latencies| times.slowest_ms().unwrap_or(0) as f64 / 1000.0;
         writeln!(f, "epochs        {latencies}")?;
+        for (first, early) in FIRST_EPOCHS.iter().zip(&self.early).filter(|it| it.1.epochs() > 0) {
+            writeln!(f, "  first {first:<5} {early}")?;
+        }
+        let (signed, bracketed) = (self.of_quality_1, self.of_quality_6);
+        let stale = latencies.epochs() - signed - bracketed;
+        writeln!(
+            f,
+            "at a gate     {signed} of quality 1, {bracketed} of quality 6, {stale} without a level"
+        )?;
         if !self.missed.is_empty() {
             let first = Vec::from_iter(self.missed.iter().take(MISSES_SHOWN));
             writeln!(f, "first missed  (seed, epoch) {first:?}")?;
@@ -135,6 +159,7 @@ impl fmt::Display for Figures {
             write!(f, "swaps         {done} within {seconds:.1} s, {undone} unfinished, ")?;
             writeln!(f, "{bytes} more bytes for a station")?;
         }
+        writeln!(f, "fingerprint   {}", Digest::of("survey", &self.fingerprints))?;
         let (done, seconds) = (self.foundings.epochs(), slowest_s(&self.foundings));
         write!(f, "foundings     {done} within {seconds:.1} s, {} without a key", self.keyless)
     }

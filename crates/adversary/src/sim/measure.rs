@@ -1,18 +1,18 @@
 //! What the benchmark measures of real processes, for many more epochs. Every epoch is judged.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Mutex;
 use std::thread;
 
 use basin_links::Profile;
-use basin_reading::Epoch;
+use basin_reading::{Epoch, Reported};
 use clap::{Args, value_parser};
 use rand::{Rng, SeedableRng};
 
-use super::figures::{Cost, Figures};
+use super::figures::{Cost, FIRST_EPOCHS, Figures};
 use super::{Content, Dice, Fate, Lie, NodeId, Plan, Prices, River, Role, US_PER_MS, World};
 use crate::liar::{Habits, Strategy};
 
@@ -20,6 +20,10 @@ const STATIONS: usize = 30;
 const KEY_WAIT_MS: u64 = 600_000;
 /// What a swap costs is counted until so long after it is seen through.
 const AFTER_SWAP_MS: u64 = 30_000;
+/// How fast a steep flood rises: 600 mm a minute.
+const FLOOD_MM_PER_S: u64 = 10;
+/// A dam's default `max_bound_mm`.
+const MAX_BOUND_MM: u32 = 100;
 
 /// Reaches of the usual size. The first stations lie, and the next are the dead ones.
 #[derive(Args, Clone, Copy, Debug)]
@@ -29,6 +33,9 @@ pub struct Survey {
     /// The percentage that a station's radio loses in bursts, which take a twelfth of its time.
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=100))]
     pub burst_loss: u32,
+    /// Stations' radios stall so many times as often as the profile says.
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(..=20))]
+    pub stalls: u32,
     #[arg(long, default_value_t = 150)]
     pub delta_ms: u64,
     #[arg(long, default_value_t = 5000)]
@@ -40,6 +47,13 @@ pub struct Survey {
     /// The river rises by 180 mm a minute, and not every gauge sees that at once [default: calm].
     #[arg(long)]
     pub rising: bool,
+    /// From the first measured epoch the river rises by 600 mm a minute. The honest gauges see that one
+    /// after another, and so come to lie evenly over so many millimetres.
+    #[arg(long, conflicts_with = "rising")]
+    pub flood_spread_mm: Option<u16>,
+    /// Half of the honest gauges lie at each end of that spread.
+    #[arg(long, requires = "flood_spread_mm")]
+    pub flood_gap: bool,
 
     /// Lying stations.
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u8).range(..=14))]
@@ -69,6 +83,9 @@ pub struct Survey {
     /// The last so many witnesses die then too.
     #[arg(long, default_value_t = 0)]
     pub dead_witnesses: usize,
+    /// So many honest stations keep rebooting: each is down for one epoch in three, all at once.
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u8).range(..=14))]
+    pub rebooting: u8,
     /// Once in so many epochs, at a random moment, the next honest witness restarts.
     #[arg(long, value_parser = value_parser!(u64).range(1..))]
     pub restart_epochs: Option<u64>,
@@ -146,6 +163,7 @@ impl<'a> Run<'a> {
             period_ms: survey.period_ms,
             river: if survey.rising { River::FLASH_FLOOD } else { River::CALM },
             burst_loss_percent: survey.burst_loss,
+            stalls: survey.stalls,
             prices: Some(Prices::MEASURED),
             ..Plan::of(STATIONS, survey.witnesses.into()).seed(seed).radios(survey.links)
         });
@@ -184,6 +202,7 @@ impl<'a> Run<'a> {
         let start = first + self.survey.warm_up;
         let epochs = start..start + self.survey.epochs;
         let middle = start + self.survey.epochs / 2;
+        self.plan_flood(start);
         for epoch in first..epochs.end {
             self.wake_sleepers(epoch);
             self.world.run_to_ms(self.tick_ms(epoch));
@@ -198,6 +217,7 @@ impl<'a> Run<'a> {
                 self.kill_leader();
             }
             self.restart_a_witness(epoch);
+            self.reboot_stations(epoch);
             self.run_epoch(epoch, start);
         }
         self.sum_up(epochs, middle)
@@ -225,6 +245,49 @@ impl<'a> Run<'a> {
         let witnesses = world.ids(Role::Witness).into_iter().rev();
         witnesses.take(self.survey.dead_witnesses).for_each(|id| world.crash(id));
         world.first_epoch()
+    }
+
+    /// The liars' gauges are spread like the honest ones.
+    fn plan_flood(&mut self, start: Epoch) {
+        let Survey { flood_spread_mm: Some(spread_mm), flood_gap, liars, period_ms, .. } =
+            *self.survey
+        else {
+            return;
+        };
+        let last = (STATIONS - usize::from(liars) - 1) as u64;
+        for id in 0..STATIONS {
+            let place = (STATIONS - 1 - id) as u64 % (last + 1);
+            let place = if flood_gap { place % 2 * last } else { place };
+            let behind_mm = u64::from(spread_mm) * place / last;
+            let calm = self.world.node(id).gauge.clone();
+            self.world.set_gauge(id, move |epoch| {
+                let risen_mm =
+                    (epoch + 1).saturating_sub(start) * period_ms * FLOOD_MM_PER_S / 1000;
+                Some(calm(epoch)? + risen_mm.saturating_sub(behind_mm) as i32)
+            });
+        }
+    }
+
+    /// They are never away for long enough to be no longer awaited (A2).
+    fn reboot_stations(&mut self, epoch: Epoch) {
+        let first = usize::from(self.survey.liars + self.survey.dead);
+        for id in (first..STATIONS).take(self.survey.rebooting.into()) {
+            self.world.run_to_ms(self.tick_ms(epoch + 1) - self.survey.period_ms / 5);
+            if epoch.is_multiple_of(3) { self.world.crash(id) } else { self.world.start(id) }
+        }
+    }
+
+    /// What a dam could make, at the deadline, of the reports that honest witnesses have served.
+    fn count_gate_level(&mut self, epoch: Epoch) {
+        let reports = self.world.history.epochs[&epoch].served_reports.clone();
+        let bracket = Reported::of(reports, self.world.roster().quorum(), 0);
+        let Some(bracket) = bracket.and_then(Reported::bracket) else { return };
+        let signed_mm = self.latency_ms(epoch).and(self.world.readings(epoch).into_keys().next());
+        if signed_mm.is_some_and(|it| bracket.bound_mm(it) <= MAX_BOUND_MM) {
+            self.figures.of_quality_1 += 1;
+        } else if self.world.plan.tolerance_mm.is_none_or(|it| bracket.width_mm() <= it) {
+            self.figures.of_quality_6 += 1;
+        }
     }
 
     /// No real liar knows as much. With one report late, trimming still removes all 14 lies.
@@ -268,10 +331,15 @@ impl<'a> Run<'a> {
 
     fn run_epoch(&mut self, epoch: Epoch, start: Epoch) {
         let end_ms = self.tick_ms(epoch + 1);
+        let judged_ms = end_ms - self.hop_ms();
         if let Some(swap) = self.swap.as_mut().filter(|swap| swap.seen_through_ms.is_none()) {
-            let left_ms = end_ms.saturating_sub(self.world.now_ms());
+            let left_ms = judged_ms.saturating_sub(self.world.now_ms());
             let is_done = self.world.run_until(left_ms, World::is_at_rest);
             swap.seen_through_ms = is_done.then(|| self.world.now_ms());
+        }
+        self.world.run_to_ms(judged_ms);
+        if epoch >= start {
+            self.count_gate_level(epoch);
         }
         self.world.run_to_ms(end_ms);
         let is_over =
@@ -290,6 +358,11 @@ impl<'a> Run<'a> {
         for epoch in epochs.clone() {
             let latency_ms = self.latency_ms(epoch);
             self.figures.latencies.add(latency_ms);
+            for (first, latencies) in FIRST_EPOCHS.iter().zip(&mut self.figures.early) {
+                if epoch - epochs.start < *first && *first < self.survey.epochs {
+                    latencies.add(latency_ms);
+                }
+            }
             if latency_ms.is_none() {
                 self.figures.missed.insert((self.world.plan.seed, epoch - epochs.start));
             }
@@ -310,6 +383,7 @@ impl<'a> Run<'a> {
         let seed = world.plan.seed;
         Figures {
             breaches: world.breaches().iter().map(|it| format!("seed {seed}: {it}")).collect(),
+            fingerprints: BTreeMap::from([(seed, world.fingerprint())]),
             stations: self.cost(&self.steady_stations(), self.survey.epochs),
             content: self.content.take(),
             witnesses: self.cost(&witnesses, self.survey.epochs),
@@ -326,9 +400,12 @@ impl<'a> Run<'a> {
             let node = world.node(it.node);
             node.honest && node.role == Role::Witness && it.level_mm().is_some()
         });
-        let hop_ms = 2 * self.survey.links.server().delay.longest_us() / US_PER_MS;
-        let latency_ms = served.map(|it| it.at_ms).min()? + hop_ms - self.tick_ms(epoch);
+        let latency_ms = served.map(|it| it.at_ms).min()? + self.hop_ms() - self.tick_ms(epoch);
         (latency_ms < world.plan.period_ms).then_some(latency_ms)
+    }
+
+    fn hop_ms(&self) -> u64 {
+        2 * self.survey.links.server().delay.longest_us() / US_PER_MS
     }
 
     /// How far a reading, on time or not, lay outside what the honest gauges read.
@@ -340,7 +417,7 @@ impl<'a> Run<'a> {
 
     /// The honest stations that run throughout.
     fn steady_stations(&self) -> Vec<NodeId> {
-        let first = usize::from(self.survey.liars + self.survey.dead);
+        let first = usize::from(self.survey.liars + self.survey.dead + self.survey.rebooting);
         Vec::from_iter(first..STATIONS - usize::from(self.survey.swap))
     }
 

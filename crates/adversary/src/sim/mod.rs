@@ -5,6 +5,7 @@
 //! then reads the [`History`]. Everything random comes from the [`Plan`]'s seed, so a run replays
 //! exactly.
 
+mod agenda;
 mod ambush;
 mod authority;
 mod campaign;

@@ -19,6 +19,8 @@ pub struct Plan {
     pub radio_kbit_s: Option<u64>,
     /// What a station's radio loses in its bursts.
     pub burst_loss_percent: u32,
+    /// A station's radio stalls so many times as often as its profile says.
+    pub stalls: u32,
     pub river: River,
     /// With `None`, processors take no time.
     pub prices: Option<Prices>,
@@ -43,6 +45,7 @@ impl Plan {
             radios: None,
             radio_kbit_s: None,
             burst_loss_percent: 0,
+            stalls: 1,
             river: River::CALM,
             prices: None,
             sync_us: 2000,

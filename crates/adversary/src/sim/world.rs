@@ -18,6 +18,7 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use zeroize::Zeroizing;
 
+use super::agenda::Agenda;
 use super::ambush::Records;
 use super::authority::Errand;
 use super::driver::Step;
@@ -54,9 +55,7 @@ pub struct World {
     /// Each with the time at which it ends.
     pub(super) filters: Vec<(u64, Filter)>,
     pub(super) now_us: u64,
-    /// By time, then with wakes last (duty 3), and then in the order of scheduling.
-    agenda: BTreeMap<(u64, bool, u64), Step>,
-    steps_scheduled: u64,
+    agenda: Agenda,
     pub(super) dice: Dice,
     pub(super) trace: Trace,
     pub(super) wiretap: Wiretap,
@@ -130,8 +129,7 @@ impl World {
             },
             filters: Vec::new(),
             now_us: dawn_ms * US_PER_MS,
-            agenda: BTreeMap::new(),
-            steps_scheduled: 0,
+            agenda: Agenda::default(),
             dice,
             trace: Trace::default(),
             wiretap: Wiretap::default(),
@@ -160,7 +158,7 @@ impl World {
                 Role::Station => Setting {
                     kbit_s: self.plan.radio_kbit_s.unwrap_or(profile.station().kbit_s),
                     burst_loss_percent: self.plan.burst_loss_percent,
-                    ..profile.station()
+                    ..profile.station().with_stalls_times(self.plan.stalls)
                 },
                 Role::Witness => profile.server(),
             };
@@ -212,20 +210,17 @@ impl World {
 
     fn step_before(&mut self, until_ms: u64) -> bool {
         let until_us = until_ms * US_PER_MS;
-        let Some(next) = self.agenda.first_entry().filter(|next| next.key().0 < until_us) else {
+        let Some((at_us, step)) = self.agenda.next_before(until_us) else {
             self.now_us = self.now_us.max(until_us);
             return false;
         };
-        self.now_us = next.key().0;
-        let step = next.remove();
+        self.now_us = at_us;
         self.take(step);
         true
     }
 
     pub(super) fn schedule(&mut self, at_us: u64, step: Step) {
-        self.steps_scheduled += 1;
-        let is_wake = matches!(step, Step::Wake(_));
-        self.agenda.insert((at_us.max(self.now_us), is_wake, self.steps_scheduled), step);
+        self.agenda.add(at_us.max(self.now_us), step);
     }
 }
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use basin_adversary::fellows::Fellows;
-use basin_adversary::liar::{Liar, Strategy};
+use basin_adversary::liar::{Habits, Liar, Strategy};
 use basin_node::{CharterFile, Hooks, StationConfig, WitnessConfig};
 use basin_reading::Roster;
 use basin_relay::Relay;
@@ -35,6 +35,9 @@ struct Part {
     /// The fellow liars, as `basin up` lists them
     #[arg(long)]
     liars: PathBuf,
+    /// For `patient` liars: options as for `basin-sim measure`, in one string
+    #[arg(long, env = "BASIN_LIAR_HABITS", default_value = "", allow_hyphen_values = true)]
+    habits: Habits,
 }
 
 fn main() -> Result<()> {
@@ -48,7 +51,7 @@ fn main() -> Result<()> {
 fn station(part: &Part) -> Result<()> {
     let charter = CharterFile::load(&StationConfig::load(&part.config)?.charter)?;
     let fellows = Fellows::load(&part.liars, Some(charter.reach))?;
-    basin_node::run_station_with(&part.config, hooks(part.strategy, fellows, charter))
+    basin_node::run_station_with(&part.config, hooks(part, fellows, charter))
 }
 
 /// Under `mixed`, what a witness says over HTTP follows the draws of its first reach.
@@ -56,13 +59,13 @@ fn witness(part: &Part) -> Result<()> {
     let config = WitnessConfig::load(&part.config)?;
     let charter = CharterFile::load(config.charters.first().context("the witness has no reach")?)?;
     let fellows = Fellows::load(&part.liars, None)?;
-    basin_node::run_witness_with(&part.config, hooks(part.strategy, fellows, charter))
+    basin_node::run_witness_with(&part.config, hooks(part, fellows, charter))
 }
 
-fn hooks(strategy: Strategy, fellows: Fellows, charter: Roster) -> Hooks {
+fn hooks(&Part { strategy, habits, .. }: &Part, fellows: Fellows, charter: Roster) -> Hooks {
     let playing = move |now_ms| strategy.in_epoch(&charter, charter.schedule.epoch_at(now_ms));
     let hooks = Hooks::new(move |setup| {
-        let gang = fellows.gang(&setup);
+        let gang = fellows.gang(&setup).with_habits(habits);
         Box::new(Liar::new(setup, strategy, gang))
     });
     hooks.with_router(move |api| Forger::new(playing.clone()).wrap(api))

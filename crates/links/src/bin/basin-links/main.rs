@@ -53,6 +53,9 @@ struct Options {
     /// The percentage that a station's radio loses in bursts, which take a twelfth of its time.
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=100))]
     burst_loss: u32,
+    /// Stations' radios stall so many times as often as the profile says.
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(..=20))]
+    stalls: u32,
 }
 
 #[derive(Serialize)]
@@ -67,10 +70,12 @@ struct Report<'a> {
 }
 
 fn main() -> Result<()> {
-    let Options { profile, cluster_json, seed, nat, remap_ms, burst_loss } = Options::parse();
+    let Options { profile, cluster_json, seed, nat, remap_ms, burst_loss, stalls } =
+        Options::parse();
     let mut device = File::from(io::stdin().as_fd().try_clone_to_owned()?);
     rustix::io::ioctl_fionbio(&device, true)?;
-    let station = Setting { burst_loss_percent: burst_loss, ..profile.station() };
+    let station =
+        Setting { burst_loss_percent: burst_loss, ..profile.station().with_stalls_times(stalls) };
     let nat = nat.then(|| Nat::remapping(remap_ms.map(|ms| u64::from(ms) * 1000)));
     let mut proxy = Proxy::new(Directory::new(cluster_json, station, profile.server(), seed), nat);
     let began = Instant::now();
