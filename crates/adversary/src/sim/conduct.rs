@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use basin_protocol::agreement::{Echo, Proposal};
-use basin_protocol::consensus::{Ballot, FIRST_ROUND, LOCK_PREFIX, Lock, Value};
+use basin_protocol::consensus::{
+    Ballot, FIRST_ROUND, LOCK_PREFIX, Lock, Phase, Settled, Value, Vote,
+};
 use basin_protocol::machine::{Label, Ledger};
 use basin_protocol::roster::Amendment;
 use basin_protocol::statement::{Digest, decode, load};
@@ -41,10 +43,17 @@ struct Wait {
     ends_us: u64,
     has_sent_prevotes: bool,
     is_warned: bool,
+    /// The witnesses that were sent the echo.
+    told: BTreeSet<NodeKey>,
 }
 
 impl World {
-    pub(super) fn note_echo(&mut self, station: NodeId, echo: &Echo, leaves_us: u64) {
+    pub(super) fn note_echo(
+        &mut self,
+        (station, to): (NodeId, &[NodeKey]),
+        echo: &Echo,
+        leaves_us: u64,
+    ) {
         let (Proposal { epoch, generation, level_mm, .. }, node) =
             (&echo.proposal, self.node(station));
         let roster = self.rosters.get(*generation).map_or(self.roster_at(*epoch), |it| it);
@@ -53,14 +62,18 @@ impl World {
             ends_us: leaves_us + roster.delta_ms() * US_PER_MS,
             has_sent_prevotes: echo.has_prevotes(),
             is_warned: false,
+            told: BTreeSet::new(),
         };
         let (waits, name) = (&mut self.wiretap.conduct.waits, (station, *epoch, *level_mm));
         match waits.get_mut(&name).filter(|it| it.under == new.under) {
             Some(wait) if wait.has_sent_prevotes || !new.has_sent_prevotes => {}
             Some(wait) if wait.ends_us <= self.now_us => {}
-            Some(wait) => *wait = Wait { is_warned: wait.is_warned, ..new },
+            Some(wait) => {
+                *wait = Wait { is_warned: wait.is_warned, told: wait.told.clone(), ..new }
+            }
             None => _ = waits.insert(name, new),
         }
+        waits.entry(name).and_modify(|wait| wait.told.extend(to));
     }
 
     /// It counts if it follows the echo, and one of that roster's witnesses shows it under that roster.
@@ -96,12 +109,42 @@ impl World {
         let knows_another = saved_mm.chain(node.disk.signed_mm(epoch)).any(|it| it != level_mm);
         let fault = match wait.filter(|it| it.under.0 == node.deaths_us.len()) {
             None => "without having echoed it",
-            Some(wait) if self.now_us < wait.ends_us => "less than Δ after its echo",
+            Some(wait)
+                if self.now_us < wait.ends_us
+                    && !self.may_sign_at_once(station, (epoch, level_mm), wait) =>
+            {
+                "less than Δ after its echo"
+            }
             Some(wait) if wait.is_warned || knows_another => "though it knows of another level",
             Some(_) => return,
         };
         let detail = format!("node {station} signs {level_mm} for epoch {epoch} {fault}");
         self.note_breach(Promise::CarefulVotes, detail);
+    }
+
+    /// A6: it has saved a permit of the open epoch's first round, with the precommit of every witness of
+    /// the roster in force, and of every witness that its echo would have waited for.
+    fn may_sign_at_once(
+        &self,
+        station: NodeId,
+        (epoch, level_mm): (Epoch, i32),
+        wait: &Wait,
+    ) -> bool {
+        let node = self.node(station);
+        let mut known = self.rosters.since(0).iter().take(node.amendments.len() + 1);
+        let Some(roster) = known.rfind(|it| it.from_epoch <= epoch) else { return false };
+        let is_unanimous = |permit: Settled<Verdict>| {
+            let (vote, all) = (Vote(Phase::Precommit, permit.ballot()), &roster.witnesses);
+            (permit.span.first, permit.value.level_mm()) == (epoch, Some(level_mm))
+                && (permit.round, permit.generation) == (FIRST_ROUND, roster.generation)
+                && permit.votes.check(&vote, roster.vote_scope(), all, all.len()).is_ok()
+        };
+        let known_ms = self.history.known_ms.get(&(roster.generation, station));
+        let by_ms = roster.schedule.tick_ms(epoch) - roster.delta_ms();
+        roster.schedule.epoch_at(node.machine_ms(self.now_us)) == epoch
+            && known_ms.is_some_and(|it| it.saturating_add_signed(node.clock_offset_ms) <= by_ms)
+            && wait.told.iter().all(|it| roster.witness_seat(it).is_some())
+            && load(&node.disk.values, &format!("permit-{epoch}")).any(is_unanimous)
     }
 
     /// How many levels honest witnesses have prevoted, each of which the liars' prevotes make a proposal.

@@ -6,6 +6,7 @@
 //! exactly.
 
 mod agenda;
+mod allowances;
 mod ambush;
 mod authority;
 mod campaign;

@@ -18,6 +18,7 @@ use basin_reading::{Epoch, NodeKey, Reading};
 use basin_threshold::{Commitment, NonceName, SignatureShare, check_share};
 use bytes::Bytes;
 
+use super::allowances::Allowances;
 use super::conduct::Conduct;
 use super::{NodeId, Promise, Role, World};
 
@@ -30,6 +31,7 @@ type AttemptName = (Topic, u64, u32);
 #[derive(Default)]
 pub(super) struct Wiretap {
     pub conduct: Conduct,
+    pub allowances: Allowances,
     /// By honest station and coordinator, the newest first. A share may leave long after its call came.
     calls: BTreeMap<(NodeId, NodeKey), VecDeque<(AttemptName, Bytes)>>,
     /// Every level that an honest station has echoed, or been shown a permit for.
@@ -78,7 +80,15 @@ impl World {
     /// The node is about to handle this event.
     pub(super) fn overhear_arrival(&mut self, id: NodeId, event: &Event) {
         let (Event::Message { from, bytes }, node) = (event, &self.nodes[id]) else { return };
-        if !node.honest || node.role != Role::Station {
+        if !node.honest {
+            return;
+        }
+        if node.role == Role::Witness {
+            if let Ok(Message::ToWitness(ToWitness::Report { epoch, .. })) = Message::decode(bytes)
+                && let Some(station) = self.id_of(from)
+            {
+                self.note_report((station, id), epoch);
+            }
             return;
         }
         match Message::decode(bytes) {
@@ -114,7 +124,7 @@ impl World {
                 levels.insert(echo.proposal.level_mm);
                 let process = self.nodes[from].process.as_ref();
                 let saved_us = process.map_or(0, |it| it.saved_for_us(self.now_us, bytes, lane));
-                self.note_echo(from, &echo, saved_us.max(self.now_us));
+                self.note_echo((from, to), &echo, saved_us.max(self.now_us));
             }
             Ok(Message::ToWitness(ToWitness::Epochs(consensus::Message::Prevote(ballot, _)))) => {
                 self.audit_prevote(from, ballot);

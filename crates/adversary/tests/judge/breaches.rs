@@ -65,6 +65,42 @@ fn a_false_missed_a_forgery_a_lost_page_and_a_false_blame_are_each_found() {
     }
 }
 
+/// The record of the run is altered, since no one bug in a node gets past the others' guards.
+#[test]
+fn c6_a_reading_that_is_first_signed_after_a_later_one_is_found() {
+    for (after_ms, is_breach) in [(0, false), (1, true)] {
+        let mut world = Trial::signing(&[]).world;
+        let epoch = world.run_epochs(2).start;
+        let later_ms = *world.readings(epoch + 1).values().next().unwrap();
+        let served = &mut world.history.epochs.get_mut(&epoch).unwrap().served;
+        served.iter_mut().for_each(|it| it.at_ms = later_ms + after_ms);
+        let mut found = world.breaches();
+        found.retain(|it| it.promise == Promise::InOrder);
+        assert_eq!(found.first().map(|it| it.epoch), is_breach.then_some(epoch));
+    }
+}
+
+/// Two of the four honest stations are late by 1.5 s in every epoch. Their gauges are then said to have read higher.
+#[test]
+fn a2_a_late_report_must_count_while_its_station_can_pay_and_then_to_within_100_mm() {
+    let mut world = Trial::signing(&LIARS).world;
+    world.intercept(|it| match Message::decode(&it.bytes) {
+        Ok(Message::ToWitness(ToWitness::Report { .. })) if it.from < 2 => Fate::DelayMs(1500),
+        _ => Fate::Pass,
+    });
+    // Each wait costs 0.61 of the six that are saved, and each epoch earns 0.03.
+    let first = world.run_epochs(12).start;
+    for (later, error_mm, is_breach) in [(9, 1, true), (10, 100, false), (11, 101, true)] {
+        let epoch = first + later;
+        let level_mm = world.level_mm(epoch).unwrap();
+        let samples = &mut world.history.epochs.get_mut(&epoch).unwrap().samples;
+        samples.values_mut().for_each(|it| *it = level_mm + error_mm);
+        let found = world.breaches();
+        let is_found = found.iter().any(|it| (it.promise, it.epoch) == (Promise::InRange, epoch));
+        assert_eq!(is_found, is_breach, "{later} epochs on: {found:?}");
+    }
+}
+
 #[test]
 fn s3_two_shares_under_one_nonce_are_found() {
     let mut trial = Trial::signing(&[]);
@@ -103,10 +139,11 @@ fn a6_a_share_without_an_echo_is_found() {
     assert!(careless_votes(&mut trial).contains("without having echoed it"));
 }
 
-/// Each echo leaves only with the station's share.
+/// Each echo leaves only with the station's share, and the permit lacks one witness's precommit.
 #[test]
 fn a6_a_share_that_comes_too_soon_after_its_echo_is_found() {
     let mut trial = Trial::signing(&[]);
+    trial.omit(&WITNESSES[..1], u64::MAX, is_sent);
     for station in 0..STATIONS {
         let held = RefCell::new(Vec::new());
         trial.plant(&[station], u64::MAX, move |actions| {
