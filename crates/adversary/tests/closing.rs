@@ -215,9 +215,8 @@ fn c6_a_witness_that_comes_late_learns_at_once_that_days_are_undecided() {
     assert_signs_again_in_time(&mut world);
 }
 
-/// The power fails when only the last witness has locked a level. It comes back once the others have closed
-/// the epoch, and shows them that lock. Then the stations come back.
-fn lock_turns_up_late(witnesses: usize) -> (World, Epoch) {
+/// The power fails when only the last witness has locked a level. Then the other witnesses start.
+fn blackout_with_one_lock(witnesses: usize) -> (World, Epoch) {
     let mut world = World::signing(Plan::of(5, witnesses));
     let (epoch, last) = (world.run_epochs(2).end + 1, 4 + witnesses);
     world.lose(move |letter, it| letter.to != last && vote_on(&it, epoch).is_some());
@@ -226,9 +225,16 @@ fn lock_turns_up_late(witnesses: usize) -> (World, Epoch) {
     world.heal_network();
     world.run_epochs(2);
     (5..last).for_each(|id| world.start(id));
+    (world, epoch)
+}
+
+/// The last witness comes back once the others have closed the epoch, and shows them its lock. Then the
+/// stations come back.
+fn lock_turns_up_late(witnesses: usize) -> (World, Epoch) {
+    let (mut world, epoch) = blackout_with_one_lock(witnesses);
     world.run_epochs(4);
     assert!(world.node(5).disk.is_undecided(epoch));
-    world.start(last);
+    world.start(4 + witnesses);
     world.run_epochs(1);
     (0..5).for_each(|id| world.start(id));
     (world, epoch)
@@ -244,14 +250,42 @@ fn c5_a_lock_that_turns_up_late_leaves_no_blackout_undecided() {
     }
 }
 
-/// The witness with the lock can never swear, so `missed` needs each of the others. A liar can do the same.
 #[test]
-#[should_panic(expected = "it stays undecided")]
-fn known_issue_an_epoch_that_one_witness_has_locked_is_missed_beside_a_dead_one() {
+fn c4_an_epoch_that_one_witness_has_locked_is_missed_beside_a_dead_one() {
     let (mut world, epoch) = lock_turns_up_late(5);
     world.switch_off(5);
     assert_signs_again_in_time(&mut world);
     world.run_for_ms(SETTLED_MS);
+    assert_missed(&world, epoch..epoch + 2);
+    world.assert_promises_kept();
+}
+
+/// Two oaths are all that the locked witness would hear if it had helped to permit the level, beside one liar
+/// and one lost lock. So it cannot swear until a third does (`closing_model.rs`).
+#[test]
+fn c4_among_four_an_epoch_that_one_has_locked_holds_nothing_up_and_is_missed_once_all_are_up() {
+    let (mut world, epoch) = lock_turns_up_late(4);
+    world.switch_off(5);
+    assert_signs_again_in_time(&mut world);
+    world.run_for_ms(SETTLED_MS);
     assert_missed(&world, epoch + 1..epoch + 2);
-    assert!(!world.node(1).disk.is_undecided(epoch), "it stays undecided");
+    assert!(world.node(1).disk.is_undecided(epoch));
+    world.start(5);
+    world.run_for_ms(SETTLED_MS);
+    assert_missed(&world, epoch..epoch + 1);
+}
+
+/// The others have precommitted `undecided` when the lock reaches them. Had they taken it, none could swear.
+#[test]
+fn c5_a_lock_that_turns_up_amid_the_closing_leaves_no_blackout_undecided() {
+    let (mut world, epoch) = blackout_with_one_lock(5);
+    world.lose(move |_, it| vote_on(&it, epoch).is_some_and(|it| it.0));
+    world.run_epochs(4);
+    world.start(9);
+    world.run_epochs(1);
+    world.heal_network();
+    assert!(world.run_until(SETTLED_MS, |it| it.node(5).disk.is_undecided(epoch)));
+    (0..5).for_each(|id| world.start(id));
+    world.run_for_ms(SETTLED_MS);
+    assert_missed(&world, epoch..epoch + 2);
 }

@@ -20,6 +20,9 @@ use Value::{Level, Missed, Undecided};
 /// A lock is its round and its value.
 type Lock = Option<(usize, Value)>;
 
+/// The round of the lock that a leader cites, and what it proposes.
+type Motion = (Option<usize>, Value);
+
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Witness {
     /// A bit for each roster that seats it. The first is the epoch's own.
@@ -48,11 +51,18 @@ struct Model {
     are_losses_seen: bool,
     /// The rule that the protocol has: a lock on `undecided` leaves the lock on a level in place.
     keeps_locks_apart: bool,
+    /// C4: how many oaths of others free a witness from its lock on a level, once the epoch is undecided.
+    freeing_oaths: usize,
+}
+
+fn reassuring(witnesses: usize) -> usize {
+    (2 * witnesses + 1) / 3
 }
 
 impl Model {
     fn of(sizes: &'static [usize], liars: usize, losses: usize) -> Self {
-        Self { sizes, liars, losses, are_losses_seen: true, keeps_locks_apart: true }
+        let freeing_oaths = reassuring(sizes[0]);
+        Self { sizes, liars, losses, are_losses_seen: true, keeps_locks_apart: true, freeing_oaths }
     }
 
     fn put_back(self) -> Self {
@@ -83,6 +93,33 @@ impl Model {
             .is_some_and(|(round, it)| Some(round) > cited && (it == Level) != (value == Level));
         let has_forgotten = witness.lost.is_some_and(|(_, it)| value != Undecided && it != value);
         !is_locked && !has_forgotten
+    }
+
+    /// How many of these honest witnesses prevote the value, beside so many liars that do.
+    fn votes(self, state: &State, of: &[Witness], liars: usize, motion: Motion) -> usize {
+        let (cited, value) = motion;
+        let count = |cited| of.iter().filter(|it| Self::prevotes(**it, value, cited)).count();
+        let is_closed = value == Missed && state.settled.contains(&Undecided);
+        let are_freed = is_closed && count(cited) + liars >= self.freeing_oaths;
+        count(if are_freed { Some(ROUNDS) } else { cited })
+    }
+
+    /// C5: a witness that has lost a lock takes the newest of enough others that remember theirs.
+    fn restore(self, state: &State, at: usize, next: &mut Vec<State>) {
+        let mut locks = BTreeSet::new();
+        for bits in 0..1_u32 << state.honest.len() {
+            let answers =
+                (0..).zip(&state.honest).filter(|it| bits >> it.0 & 1 == 1).map(|it| it.1);
+            let remember = answers.clone().all(|it| it.lost.is_none() && it.seats & 1 == 1);
+            if remember && answers.clone().count() + self.liars >= reassuring(self.sizes[0]) {
+                locks.insert(answers.map(|it| it.lock).max().flatten());
+            }
+        }
+        for lock in locks {
+            let mut state = state.clone();
+            (state.honest[at].lock, state.honest[at].lost) = (lock, None);
+            next.push(state);
+        }
     }
 
     /// A quorum has prevoted the value. Any of the honest see that, lock and precommit.
@@ -116,7 +153,8 @@ impl Model {
             // R3: only the epoch's own witnesses swear.
             for roster in 0..if value == Missed { 1 } else { self.sizes.len() } {
                 let seated = state.honest.iter().filter(|it| it.seats >> roster & 1 == 1);
-                let votes = seated.filter(|it| Self::prevotes(**it, value, cited)).count();
+                let votes =
+                    self.votes(state, &Vec::from_iter(seated.copied()), self.liars, (cited, value));
                 if votes + self.liars >= self.quorum(roster) {
                     self.lock(state, value, roster, &mut next);
                 }
@@ -127,6 +165,9 @@ impl Model {
             let lost = lock.max(lost).filter(|it| self.are_losses_seen && it.1 != Undecided);
             state.honest[at] = Witness { seats, lost, ..Witness::default() };
             next.push(State { losses: state.losses + 1, ..state });
+        }
+        for at in (0..state.honest.len()).filter(|at| state.honest[*at].lost.is_some()) {
+            self.restore(state, at, &mut next);
         }
         next
     }
@@ -152,6 +193,19 @@ impl Model {
     /// A permit of a closed epoch could be signed after the next epoch's.
     fn breaks_the_order(self) -> bool {
         self.reaches(|it| it.settled.contains(&Level) && it.settled.len() > 1)
+    }
+
+    /// Whether some honest quorum cannot settle `missed` on an epoch that is closed as undecided.
+    fn can_stay_undecided(self, is_excused: impl Fn(&State) -> bool) -> bool {
+        self.reaches(|state| {
+            let all_but = |out: usize| {
+                let up = (0..).zip(&state.honest).filter(|it| self.liars > 0 || it.0 != out);
+                self.votes(state, &Vec::from_iter(up.map(|it| *it.1)), 0, (None, Missed))
+            };
+            state.settled.contains(&Undecided)
+                && !is_excused(state)
+                && (0..state.honest.len()).any(|out| all_but(out) < self.quorum(0))
+        })
     }
 
     /// Whether some honest quorum of the newest roster cannot close the epoch in one round. Its leader
@@ -193,10 +247,49 @@ fn two_of_five_that_lie_or_are_put_back_break_no_order_and_deny_no_reading() {
 
 #[test]
 fn losses_that_are_seen_can_break_the_order_but_deny_no_reading() {
-    for (sizes, liars) in [(&[4][..], 1), (&[5], 2), (&[5, 4], 1)] {
-        assert!(!Model::of(sizes, liars, 3).denies_a_reading(), "{sizes:?}");
-        assert!(Model::of(sizes, liars, 1).breaks_the_order(), "{sizes:?}");
+    for sizes in [&[4][..], &[5], &[4, 5]] {
+        assert!(!Model::of(sizes, 1, 3).denies_a_reading(), "{sizes:?}");
+        assert!(Model::of(sizes, 1, 2).breaks_the_order(), "{sizes:?}");
     }
+}
+
+/// Liars can help to restore a witness that has lost its lock, and so get its oath.
+#[test]
+fn a_seen_loss_beside_all_the_liars_allowed_denies_a_reading_whether_or_not_oaths_free_a_lock() {
+    for model in [Model::of(&[5], 2, 1), Model::of(&[5, 4], 1, 1)] {
+        assert!(model.denies_a_reading());
+        assert!(Model { freeing_oaths: usize::MAX, ..model }.denies_a_reading());
+    }
+}
+
+/// A round on `undecided` has failed after its prevotes, and then one on the level has.
+fn has_swung_back(state: &State) -> bool {
+    let mut since = state.prevoted.iter().skip_while(|it| **it == Some(Level));
+    since.any(|it| *it == Some(Level))
+}
+
+#[test]
+fn five_witnesses_leave_no_epoch_undecided_beside_a_faulty_one_unless_the_rounds_swing_back() {
+    for (sizes, liars) in [(&[5], 0), (&[5], 1), (&[6], 0), (&[6], 1)] {
+        let model = Model::of(sizes, liars, 0);
+        assert!(!model.can_stay_undecided(has_swung_back), "{sizes:?}, {liars} lying");
+        assert!(model.can_stay_undecided(|_| false), "{sizes:?}, {liars} lying");
+        assert!(Model { freeing_oaths: usize::MAX, ..model }.can_stay_undecided(has_swung_back));
+    }
+}
+
+/// The locked witness hears two oaths. It cannot tell a silent liar from a liar that swears beside an
+/// honest witness that has lost its lock on a permitted level.
+#[test]
+fn four_witnesses_must_choose_between_an_undecided_epoch_and_a_false_missed() {
+    assert!(Model::of(&[4], 1, 0).can_stay_undecided(has_swung_back));
+    let eased = |losses| Model { freeing_oaths: 2, ..Model::of(&[4], 1, losses) };
+    assert!(!eased(0).can_stay_undecided(has_swung_back) && eased(1).denies_a_reading());
+}
+
+#[test]
+fn a_proof_of_undecided_must_not_free_a_lock_by_itself() {
+    assert!(Model { freeing_oaths: 0, ..Model::of(&[5], 1, 2) }.denies_a_reading());
 }
 
 #[test]

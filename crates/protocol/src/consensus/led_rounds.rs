@@ -3,8 +3,8 @@
 use super::locks::newest_locks;
 use super::poll::{Poll, PollId};
 use super::{
-    Consensus, Heading, Line, Lock, MAX_MOTIONS, Message, Motion, Output, Proposal, Round, Span,
-    Value, leader, led_times, round_at,
+    Ballot, Consensus, FIRST_ROUND, Heading, Line, Lock, MAX_MOTIONS, Message, Motion, Output,
+    Phase, Proposal, Round, Span, Value, Vote, leader, led_times, round_at,
 };
 use crate::identity::verify;
 use crate::offence::{Offence, require};
@@ -198,6 +198,40 @@ impl<V: Value + PartialEq> Consensus<V> {
             }
         }
         out
+    }
+
+    /// C4: a witness whose lock was passed over, by a proof of the tentative value, swears once three others
+    /// have. Otherwise one dead witness beside it would leave the slot undecided for good.
+    ///
+    /// Had its lock been settled, that proof would take three faults of five. The oaths add that at least
+    /// two of those are lies or unseen losses, which is as much as a witness needs after losing a lock (C5).
+    pub(super) fn join_the_oaths(
+        &mut self,
+        line: &impl Line<Value = V>,
+        now_ms: u64,
+        id: PollId,
+        ballot @ Ballot { span, .. }: Ballot,
+    ) -> Vec<Output<V>> {
+        let Poll { votes, roster, .. } = &self.polls[&id];
+        let oaths = votes.get(&Vote(Phase::Prevote, ballot)).map_or(0, |it| it.0.len());
+        let may_join = id.round != FIRST_ROUND
+            && oaths >= roster.witness_quorum().reassuring()
+            && line.is_tentatively_closed(span);
+        let is_freed = |value: &V| {
+            value.digest() == ballot.value
+                && self.locks.bar(span, value, None)
+                && !line.contradicts(span, value)
+        };
+        let value = may_join.then(|| line.fresh(id.round)).flatten().filter(is_freed);
+        value.map(|it| self.prevote(line, now_ms, id, span, it)).unwrap_or_default()
+    }
+
+    /// Whether it has lately prevoted the tentative value on any of these slots, or is locked on it.
+    pub fn is_closing(&self, span: Span) -> bool {
+        let voted =
+            self.polls.values().flat_map(|it| &it.values).map(|(it, value)| (it.span, value));
+        let mut backed = voted.chain(self.locks.all().map(|it| (it.span, &it.value)));
+        backed.any(|(its, value)| its.overlaps(span) && value.is_tentative())
     }
 }
 

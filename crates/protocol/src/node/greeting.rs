@@ -255,7 +255,7 @@ impl Node {
                 (&self.known, welcome.epoch_locks);
             locks.retain(|Lock { span, value, .. }| {
                 *value == Verdict::Missed
-                    || !history.closures.has(span.first)
+                    || !(history.closures.has(span.first) || witness.is_closing(*span))
                     || recovery.needs_a_lock_on_undecided(*span)
             });
             let effects = witness.adopt(turn.view(&self.known), locks, welcome.record_locks)?;

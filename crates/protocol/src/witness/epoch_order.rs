@@ -12,6 +12,8 @@
 
 use basin_reading::Epoch;
 
+use super::Witness;
+use crate::consensus::Span;
 use crate::history::WINDOW_EPOCHS;
 use crate::view::{Knowledge, View};
 
@@ -24,4 +26,11 @@ pub fn awaited_by(View { known, ledger, .. }: View, epoch: Epoch) -> Option<Epoc
     let (since, window) = (open..epoch, WINDOW_EPOCHS as usize);
     let mut near = since.clone().rev().take(window).chain(since.take(window));
     near.all(|it| ledger.signed_mm(it).is_none()).then_some(open)
+}
+
+impl Witness {
+    /// Whether it has helped to close any of these epochs as undecided, though it may lack the proof yet.
+    pub fn is_closing(&self, epochs: Span) -> bool {
+        self.epochs.is_closing(epochs)
+    }
 }
