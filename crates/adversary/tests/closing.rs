@@ -12,6 +12,7 @@ use basin_protocol::roster::Change;
 use basin_protocol::statement::Digest;
 use basin_protocol::verdict::Verdict;
 use basin_protocol::wire::{Message, ToWitness};
+use basin_reading::warning::Warning;
 use basin_reading::{Epoch, Outcome, Page};
 
 /// The contract: a node is out for so many epochs after it restarts, and no outcome is `unknown` so long
@@ -253,7 +254,7 @@ fn c5_a_lock_that_turns_up_late_leaves_no_blackout_undecided() {
 #[test]
 fn c4_an_epoch_that_one_witness_has_locked_is_missed_beside_a_dead_one() {
     let (mut world, epoch) = lock_turns_up_late(5);
-    world.switch_off(5);
+    world.crash(5);
     assert_signs_again_in_time(&mut world);
     world.run_for_ms(SETTLED_MS);
     assert_missed(&world, epoch..epoch + 2);
@@ -265,7 +266,7 @@ fn c4_an_epoch_that_one_witness_has_locked_is_missed_beside_a_dead_one() {
 #[test]
 fn c4_among_four_an_epoch_that_one_has_locked_holds_nothing_up_and_is_missed_once_all_are_up() {
     let (mut world, epoch) = lock_turns_up_late(4);
-    world.switch_off(5);
+    world.crash(5);
     assert_signs_again_in_time(&mut world);
     world.run_for_ms(SETTLED_MS);
     assert_missed(&world, epoch + 1..epoch + 2);
@@ -288,4 +289,34 @@ fn c5_a_lock_that_turns_up_amid_the_closing_leaves_no_blackout_undecided() {
     (0..5).for_each(|id| world.start(id));
     world.run_for_ms(SETTLED_MS);
     assert_missed(&world, epoch..epoch + 2);
+}
+
+/// The last witness is dead, and the one before votes on every epoch but one.
+#[test]
+fn c6_the_witnesses_say_which_epoch_holds_up_the_levels_and_whose_votes_it_lacks() {
+    let mut world = World::signing(Plan::of(5, 5));
+    world.crash(9);
+    let epoch = world.run_epochs(2).end + 1;
+    world.lose(move |letter, it| letter.from == 8 && vote_on(&it, epoch).is_some());
+    let waits = |world: &World, id: NodeId| {
+        let warnings = world.node(id).status().unwrap().warnings.into_iter();
+        Vec::from_iter(warnings.filter(|it| {
+            matches!(it, Warning::EpochUnclosed { .. } | Warning::EpochUnsigned { .. })
+        }))
+    };
+    world.run_epochs(3);
+    assert_eq!(waits(&world, 5), []);
+    world.run_epochs(5);
+    let absent = [8, 9].map(|id| world.node(id).member.name.clone()).join(", ").into();
+    assert_eq!(waits(&world, 5), [Warning::EpochUnclosed { epoch, absent }]);
+    assert_eq!(waits(&world, 0), []);
+
+    world.heal_network();
+    world.lose(|_, it| matches!(it, Message::ToWitness(ToWitness::Signing(_))));
+    let last = world.run_epochs(8).end;
+    let [Warning::EpochUnsigned { epoch: unsigned }] = waits(&world, 5)[..] else { panic!() };
+    assert!((epoch..last).contains(&unsigned) && world.level_mm(unsigned).is_none());
+    world.heal_network();
+    world.run_epochs(4);
+    assert_eq!(waits(&world, 5), []);
 }

@@ -161,6 +161,16 @@ pub enum Warning {
          up and this lasts, run `basin recover`"
     )]
     LogStuck,
+    #[error(
+        "no level is signed until epoch {epoch} is closed, and this witness lacks votes on it from \
+         {absent}. Start those witnesses, or check their links and clocks"
+    )]
+    EpochUnclosed { epoch: Epoch, absent: Detail },
+    #[error(
+        "no level is signed until epoch {epoch} is, and too few stations give their shares for it. \
+         Bring back the stations that are out"
+    )]
+    EpochUnsigned { epoch: Epoch },
 
     #[error("the disk is over 80% full, and a full disk stops the readings here")]
     DiskLow,
@@ -270,6 +280,8 @@ impl Warning {
             | NoMark { .. }
             | FewRemember { .. }
             | Countersigned(_)
+            | EpochUnclosed { .. }
+            | EpochUnsigned { .. }
             | LogStuck => Code::NotVoting,
             DiskLow | DiskSlow | MarkUnwritten(_) | LocksUnwritten(_) | FilesUnwritten(_)
             | ReportsUnwritten(_) | NoReceipts => Code::Disk,

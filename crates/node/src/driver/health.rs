@@ -47,8 +47,15 @@ pub fn vitals(
 fn most_urgent(warnings: &[Warning]) -> Option<&Warning> {
     warnings.iter().filter(|it| !matches!(it, Warning::NoLevel(_))).min_by_key(|it| match it {
         Warning::Unsure { .. } | Warning::NoMark { .. } | Warning::ForgotRecord { .. } => 0,
-        Warning::SlowReports { .. } | Warning::NotRebuildable => 2,
-        _ => 1,
+        Warning::ForgotEpoch { .. }
+        | Warning::FewShares { .. }
+        | Warning::ClockJumped { .. }
+        | Warning::ClockAhead
+        | Warning::ClockBehind
+        | Warning::Countersigned(_) => 1,
+        Warning::EpochUnclosed { .. } | Warning::EpochUnsigned { .. } => 2,
+        Warning::SlowReports { .. } | Warning::NotRebuildable => 4,
+        _ => 3,
     })
 }
 
@@ -102,6 +109,8 @@ mod tests {
         let reach = "r01".parse().unwrap();
         let warnings = [
             Warning::NotRebuildable,
+            Warning::Unreachable { name: "w5".into(), trouble: "its address".into() },
+            Warning::EpochUnclosed { epoch: 7, absent: "w4, w5".into() },
             Warning::FewShares { heard: 9, needed: 16 },
             Warning::Unsure { reach, generation: 0, why: "".into() },
         ];
