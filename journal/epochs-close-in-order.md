@@ -57,5 +57,21 @@ All 30 epochs were on time in each run. The other costs come with faults:
 
 - After a blackout the witnesses hold one more round, and each node saves one proof of 65 bytes a vote for each 4,096 epochs. A round closes 65,536 epochs, so a blackout of a month delays the first reading by eight rounds.
 - Whatever keeps one epoch open now stops the reach: a dead witness beside one that withholds its votes, or two witnesses whose clocks are seconds off.
-- An epoch can stay undecided if it is closed past an honest witness's lock on a level, and another witness then lies or dies, since the first can never swear.
+- An epoch can stay undecided if it is closed past an honest witness's lock on a level, and another witness then lies or dies, since the first can never swear. [Three oaths now free it](oaths-free-a-lock.md).
 - A reading that only liars hold is not signed again if a witness has also lost both copies of its lock. It is not called missed. Before, the epoch stayed open until the absent witness was back.
+
+## The tests that are still expected to fail
+
+| Test | Why |
+|---|---|
+| `snapshots_of`, `witnesses_and_signers_that`, `pages_go_on` | They need `missed` from round 0 alone, under which no blackout is ever missed |
+| `a_rival_of_retired` | It is the fourth trap. The time limit that made it pass also put readings out of order |
+| `a_copy_of_a_stations_memory` | A copy that nothing tells of its copying gets the same inputs as its original: [nonces and copies](nonces-and-copies.md) |
+
+Two others asked for the impossible, and now test what must hold. An epoch that was open at a recovery is paged as undecided, since the lost witnesses may have permitted a level.
+A reading whose holders are all away is not denied, and is served when one is back. A witness could fetch it from a relay, but the relay's client writes to the archive itself, which only a node that has left can allow.
+
+## The 503 after a blackout
+
+A station answers `latest` only once it holds every outcome since its newest reading. Beside a silent witness the others wait two periods before they swear, and a round with that leader is then lost too. The first new reading can come as late.
+We found that by reading, and did not repeat it. A proof of `undecided` comes a period sooner, but it denies no reading, so a station that went by it could call an older reading the latest. We kept the 503.

@@ -88,15 +88,15 @@ fn known_issue_witnesses_that_are_called_lost_and_still_run_erase_no_share_of_th
     assert!(!is_agreed || shares(&world, 3).contains(&old), "its shares are erased");
 }
 
+/// The lost witnesses may have helped to permit a level there, so nobody can swear to `missed`.
 #[test]
-#[should_panic(expected = "the epoch is unknown")]
-fn known_issue_the_epochs_that_were_open_at_a_recovery_get_their_outcomes() {
+fn o14_the_epochs_that_were_open_at_a_recovery_are_paged_as_undecided() {
     let (mut world, [a, b, ..]) = (signing(), WITNESSES);
     [a, b].into_iter().for_each(|id| world.switch_off(id));
     let open = world.run_epochs(3).end - 1;
     world.run_recovery(&[a, b]);
     assert_history_is_whole(&mut world);
-    assert!(world.node(0).outcome(open).is_some(), "the epoch is unknown");
+    assert!(world.history.is_undecided(open) && world.node(0).outcome(open).is_none());
 }
 
 #[test]
