@@ -105,3 +105,21 @@ def test_spare_reports_outlast_the_disk_of_one_witness_after_another(tmp_path: P
             shutil.rmtree(report_files(basin, name)[0].parent)
             basin.start(name)
             wait_for(f"the reports at {name}", lambda name=name: get_json(basin.url(path, name)))
+
+
+def test_a_witness_of_init_refuses_whoever_first_poses_as_its_relay(tmp_path: Path) -> None:
+    with small_basin(tmp_path, period_ms=500, delta_ms=35) as basin:
+        pins = basin.config_file("w1").with_name("identity.relay-keys")
+        told = pins.read_text()
+        # The relay makes another key, as an impostor would.
+        next(basin.config_file("relay1").parent.rglob("receipts.key")).unlink()
+        basin.up()
+        newest = wait_for("reports", lambda: report_files(basin, "w1"))[-1]
+        old = newest.with_name(f"v2-{int(newest.stem[3:]) - 40 * DAY_FILES:010}.reports")
+        basin.kill("w1")
+        old.write_bytes(bytes(FILE_BYTES))
+        basin.start("w1")
+        status = basin.url("/v1/reaches/r01/status", "w1")
+        wait_for("its warning", lambda: "pile up" in str(get_json(status)["warnings"]))
+        time.sleep(3)
+        assert old.exists() and pins.read_text() == told

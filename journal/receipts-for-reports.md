@@ -17,3 +17,12 @@ The other stores already wrote again or stopped. Two small cases of the same kin
 `/healthz` projects a week from the sizes of the records, and not from a measured trend, which would need hours of history after each start. Only witnesses fail it: a cache would take all relays out of service at about the same time.
 
 An emptied or new witness fetched no spare reports, so emptying one after another while the relays were away lost them all. It now copies them from the others.
+
+## A receipt covers all that the witness has
+
+A relay signed for reports that it had not kept, in two ways. Both were shown by tests before they were mended.
+
+- It dropped reports of a roster that it had yet to learn, unless a voucher gave that roster away. It now refuses to count an answer as copied if any report names a station or a scale that its own roster lacks.
+- It did not ask for an epoch of which it held 16 reports, so the witness deleted the other 14. Before a receipt it now asks for every epoch that lacks any seat's report. While a station is out, that fetches each hour once more from each witness, which is about 3 MB.
+
+`basin init` now tells the witnesses their relays' keys. The enrolment cannot: it is written before the relays exist, and every site gets it, so a key that was derived from it would be every station's too.

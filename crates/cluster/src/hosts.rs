@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use basin_node::CharterFile;
 use basin_node::keys::pin_path;
+use basin_relay::receipts;
 
 use crate::layout::{create_dir, write_json, write_text};
 use crate::provision::trace_of;
@@ -71,6 +72,7 @@ fn files_of(layout: &Layout, Site { name, reaches, .. }: &Site, to: &Path) -> Re
     create_dir(&place_in(to, layout, &layout.data_dir(name))?)?;
     let identity = layout.identity(name);
     let mut files = Vec::from_iter(reaches.iter().map(|reach| pin_path(&identity, *reach)));
+    files.extend([receipts::pins_path(&identity), receipts::key_path(&layout.relay_pins(name))]);
     files.extend([identity, layout.config(name), layout.trace(name)]);
     files.extend(trace_of(layout, name));
     Ok(files)

@@ -12,7 +12,7 @@ use basin_reading::Outcome;
 use tokio::time::sleep;
 
 use crate::reach::{Reach, lock};
-use crate::reports::{Untaken, genuine_news};
+use crate::reports::{Untaken, can_judge, genuine_news};
 
 /// A lying witness can make its log seem endless.
 const PAUSE: Duration = Duration::from_millis(250);
@@ -67,7 +67,11 @@ fn record(reach: &Reach, reports: Vec<ReportEventJson>) -> Result<(), Untaken> {
         if epoch >= archive.open_epoch() || is_signed && files.has_deleted(epoch) {
             continue;
         }
-        let news = genuine_news((archive, &reach.roster_at(epoch)), epoch, &[report]);
+        let roster = reach.roster_at(epoch);
+        if !can_judge(&roster, &report) {
+            return Err(Untaken::UnknownRoster);
+        }
+        let news = genuine_news((archive, &roster), epoch, &[report]);
         if !news.is_empty() {
             archive.record_reports(epoch, &news)?;
             without_a_reading.extend((!is_signed).then_some(epoch));

@@ -55,6 +55,11 @@ pub fn key_path(pin_dir: &Path) -> PathBuf {
     pin_dir.join("receipts.key")
 }
 
+/// Where a witness keeps its relays' keys, by their addresses.
+pub fn pins_path(identity: &Path) -> PathBuf {
+    identity.with_extension("relay-keys")
+}
+
 /// Makes the key at the first start. A relay that cannot use it still serves, and signs no receipts.
 pub(crate) fn own_key(pin_dir: &Path) -> Option<Arc<Identity>> {
     let path = key_path(pin_dir);

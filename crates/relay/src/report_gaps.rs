@@ -92,7 +92,8 @@ async fn copy_old(
         let mut next = Some(first);
         while let Some(from) = next {
             let _turn = turns.acquire().await;
-            next = fill_first_gaps(reach, witness, from..end, 0..0).await?;
+            // The receipt is for all that the witness has, so enough reports for a bracket are too few.
+            next = fill_first_gaps(reach, witness, from..end, from..end).await?;
         }
         let archive = reach.archive.clone();
         let make_durable = move || {

@@ -80,6 +80,12 @@ pub fn genuine_news(
     news.filter(|it| it.verify(roster.charter_scope.0, epoch, roster.annex.scale).is_ok()).collect()
 }
 
+/// Whether this roster can tell a genuine report from a forged one. If not, the source goes by another
+/// roster, and dropping the report must not count as having copied it: a receipt would have it deleted.
+pub fn can_judge(roster: &KnownRoster, claim: &ReportJson) -> bool {
+    claim.scale == roster.annex.scale && roster.stations.iter().any(|it| it.name == claim.station)
+}
+
 /// Whether the archive's key has signed this voucher, for its reach.
 pub fn is_own(archive: &Archive, signed: &SignedVoucher) -> bool {
     signed.voucher.reach == archive.reach()
@@ -104,7 +110,7 @@ fn record(
     epochs: RangeInclusive<Epoch>,
     answer: &[ReportsJson],
 ) -> Result<(), Untaken> {
-    let archive = &reach.archive;
+    let (archive, mut is_judged) = (&reach.archive, true);
     for json in epochs.filter_map(|epoch| answer.iter().find(|it| it.outcome.epoch == epoch)) {
         if let Some(signed) = json.voucher.clone().map(SignedVoucher::from)
             && is_own(archive, &signed)
@@ -115,17 +121,15 @@ fn record(
             }
             archive.keep_voucher(signed.into())?;
         }
-        let news = genuine_news(
-            (archive, &reach.roster_at(json.outcome.epoch)),
-            json.outcome.epoch,
-            &json.reports,
-        );
+        let roster = reach.roster_at(json.outcome.epoch);
+        is_judged &= json.reports.iter().all(|it| can_judge(&roster, it));
+        let news = genuine_news((archive, &roster), json.outcome.epoch, &json.reports);
         if !news.is_empty() {
             reach.fetched_reports.note(json.outcome.epoch);
             archive.record_reports(json.outcome.epoch, &news)?;
         }
     }
-    Ok(())
+    is_judged.then_some(()).ok_or(Untaken::UnknownRoster)
 }
 
 /// Saves the live reports with each reading, and syncs them for a client that waits. A disk that fails

@@ -87,6 +87,10 @@ pub async fn range(
 ) -> Answer {
     let every = parse_step("every", every.as_deref())?.unwrap_or(1);
     let epochs = span.epochs()?.step_by(every as usize).take(MAX_REPORT_EPOCHS_PER_ANSWER as usize);
+    if raw.is_some() && archive.roster_at(Epoch::MAX).is_none() {
+        // A relay would take an empty list for all that there is, and sign a receipt.
+        return Err(Refusal::unavailable("this server has yet to read its rosters"));
+    }
     if raw.is_none()
         && api.is_relay()
         && let Some(first) = epochs.clone().find(|it| !archive.reports(*it).is_empty())

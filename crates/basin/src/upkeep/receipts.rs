@@ -1,11 +1,11 @@
 //! A witness deletes old reports only as far as every relay in its `relays` has signed for them.
 //!
-//! It pins each relay's key from that relay's first receipt, so that nobody has to carry keys about. A relay
-//! that is away, or that has another key, therefore makes the witness keep its reports, and never lose them.
+//! `basin init` tells it each relay's key. It pins any other from that relay's first receipt, so that nobody has
+//! to carry keys about. A relay that is away, or that has another key, makes the witness keep its reports.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -16,7 +16,7 @@ use basin_node::config::{WitnessConfig, read_toml, write_toml};
 use basin_node::{OpenReach, Upkeep};
 use basin_reading::Nonce;
 use basin_reading::warning::Warning;
-use basin_relay::receipts::Question;
+use basin_relay::receipts::{Question, pins_path};
 use futures_util::future::join_all;
 use tokio::time::sleep;
 use tracing::warn;
@@ -57,17 +57,13 @@ async fn delete_copied(client: &Client, config: &WitnessConfig, reach: &OpenReac
     let check = |(relay, receipt): (&String, Result<ReceiptJson, _>)| {
         let receipt = receipt.with_context(|| format!("the relay {relay} gives no receipt"))?;
         ensure!(question.is_answered_by(charter, &receipt), "the receipt of {relay} is FORGED");
-        require_pinned_key(&pins_path(config), relay, &receipt).map(|()| receipt.copied)
+        require_pinned_key(&pins_path(&config.identity), relay, &receipt).map(|()| receipt.copied)
     };
     let checked = Vec::from_iter(config.relays.iter().zip(receipts).map(check));
     let copied =
         checked.into_iter().collect::<Result<Vec<_>>>()?.into_iter().reduce(Copied::in_common);
     let copied = copied.context("its configuration has no `relays`: list every relay there")?;
     Ok(tokio::task::spawn_blocking(move || archive.delete_copied_reports(copied)).await??)
-}
-
-fn pins_path(config: &WitnessConfig) -> PathBuf {
-    config.identity.with_extension("relay-keys")
 }
 
 fn require_pinned_key(path: &Path, relay: &str, receipt: &ReceiptJson) -> Result<()> {

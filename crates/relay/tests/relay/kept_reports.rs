@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use basin_api::wire::ReceiptJson;
 use basin_archive::{Finding, Keyed, ReportFiles};
-use basin_protocol::roster::Change;
+use basin_protocol::roster::{Calibration, Change, Table};
 use basin_reading::{Epoch, Member, Nonce, Schedule};
 use basin_relay::receipts::Question;
 use basin_relay::{Relay, ReportRetention};
@@ -378,4 +378,63 @@ async fn a_witness_whose_reports_will_fill_its_disk_within_a_week_is_unhealthy()
     node.serve();
     let refusal = client().get(&node.member.http, "/healthz").await.unwrap().success().unwrap_err();
     assert!(refusal.to_string().contains("full within a week"), "{refusal}");
+}
+
+/// A witness whose reports of this epoch are old enough to be deleted on a receipt.
+fn spare(rig: &Rig, epoch: Epoch, reports: &[basin_reading::SignedReport]) {
+    let witness = &rig.witnesses[0].archive;
+    witness.keep_spare_reports(30);
+    witness.record_reports(epoch, reports).unwrap();
+}
+
+async fn is_signed_for(rig: &Rig, relay: &crate::rig::RunningRelay, epoch: Epoch) -> bool {
+    let witness = rig.witnesses[0].member.name.clone();
+    let path = Question { witness, nonce: Nonce([7; 32]) }.path(REACH);
+    let receipt: ReceiptJson = client().get_json(&relay.http, &path).await.unwrap();
+    receipt.copied.before_epoch > epoch
+}
+
+#[tokio::test]
+async fn no_receipt_is_signed_for_reports_of_a_roster_that_the_relay_lacks() {
+    for is_a_swap in [true, false] {
+        let mut rig = by_the_minute(14);
+        let epoch = rig.first_epoch + 2;
+        rig.start(0..2);
+        match is_a_swap {
+            true => swap_at(&mut rig, epoch),
+            false => {
+                let table = Table::try_from(vec![(0, 40), (1, 41)]).ok();
+                let tables = [(identity(1).key(), table)].into_iter().collect();
+                rig.amend(epoch, Calibration { tables, ..Calibration::default() }.into());
+            }
+        }
+        // The witness goes by the new roster, but hands over neither that nor a voucher for it.
+        let witness = &rig.witnesses[0].archive;
+        witness.publish_roster(rig.rosters.newest().shared(), Some("garbled".into()));
+        spare(&rig, epoch, &[2..=30, 77..=77].map(|it| reports(&rig, epoch, it, 1000)).concat());
+        assert_eq!(witness.reports(epoch).len(), 29 + usize::from(is_a_swap));
+        let relay = rig.relay();
+        until_holding(&relay, epoch, 29).await;
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        assert!(!is_signed_for(&rig, &relay, epoch).await);
+    }
+}
+
+#[tokio::test]
+async fn a_receipt_covers_every_report_of_the_witness_though_the_relay_had_enough() {
+    let mut rig = by_the_minute(14);
+    let epoch = rig.first_epoch;
+    let _peer = peer_with(&mut rig, &[]);
+    rig.start(0..1);
+    let relay = rig.relay();
+    let voucher = rig.group.vouch_for(rig.rosters.charter());
+    relay.until_keyed().await;
+    relay.archive.keep_voucher(voucher).unwrap();
+    relay.archive.record_reports(epoch, &reports(&rig, epoch, 1..=16, 1000)).unwrap();
+    relay.archive.record(&[rig.group.reading(rig.group.now())]).unwrap();
+    drop(relay);
+    spare(&rig, epoch, &reports(&rig, epoch, 1..=30, 1000));
+    let relay = rig.relay();
+    eventually("it signs", async || is_signed_for(&rig, &relay, epoch).await).await;
+    assert_eq!(relay.archive.reports(epoch).len(), 30);
 }
