@@ -5,9 +5,13 @@ const heightOf = (stage) => stage?.level_mm ?? -Infinity;
 /** Whether the reading is measured from the same datum as the stages. */
 export const isOnDatum = ({ stage_epochs }, { epoch }) => !(epoch < stage_epochs?.start || epoch >= stage_epochs?.end);
 
-/** Only a stage that the river has already reached gets the benefit of the hysteresis. */
-function nextStage({ stages, hysteresis_mm }, held, { level_mm }) {
-  const leeway_mm = (stage) => (stage.level_mm <= heightOf(held) ? hysteresis_mm : 0);
+/**
+ * Only a stage that the river has already reached gets the benefit of the hysteresis.
+ * Liars may have moved a level by the tolerance, if the relay lacks its reports (evidence.rs).
+ */
+function nextStage({ stages, hysteresis_mm, tolerance_mm }, held, { level_mm, lacks_reports }) {
+  const [below_mm, above_mm] = lacks_reports ? [tolerance_mm ?? 0, tolerance_mm ?? Infinity] : [0, 0];
+  const leeway_mm = (stage) => (stage.level_mm <= heightOf(held) ? above_mm + hysteresis_mm : -below_mm);
   return stages.filter((stage) => level_mm + leeway_mm(stage) >= stage.level_mm).pop();
 }
 

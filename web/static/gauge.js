@@ -90,7 +90,7 @@ export class Gauge {
       const wasStale = Date.now() - latest.time_ms > this.info.stale_after_ms;
       this.arrivals = [{ epoch: latest.epoch, at_ms: performance.now(), wasStale }, ...this.arrivals.slice(0, 2)];
     }
-    await this.offerPast(past, [latest]);
+    await this.offerPast(past, [{ ...latest, lacks_reports: !Number.isInteger(latest.bound_mm) }]);
   }
 
   /** Whether the datum may have changed since this page was written, so that its stages no longer fit. */

@@ -37,12 +37,12 @@ pub async fn run(reach: Arc<Reach>, peer: String, report_epochs: u64) {
     );
 }
 
-/// While a warning stands here, it keeps asking which stands at the peer. Never returns.
+/// While a message here is unexpired, it keeps asking for the peer's. Never returns.
 pub async fn hear_warnings(reach: Arc<Reach>, peer: String, alerts: AlertMemory) {
     let id = reach.archive.reach();
     alerts.hear(id, &peer, &[]);
     loop {
-        if alerts.has_warning(id) {
+        if alerts.has_a_message(id, reach.archive.present_ms()) {
             let answer = ask(&reach.services.client, &peer, format!("/alerts/{id}/standing")).await;
             alerts.hear(id, &peer, &answer);
         }

@@ -3,12 +3,15 @@
 //! A flood may leave too few gauges to sign, and liars may then move a signed level. So only a bracket's low
 //! end can raise a stage, and only its high end can lower one. A signed level takes the bracket's place
 //! wherever both give the same stage, since every relay holds the same level and anybody can check it.
+//!
+//! A relay may hold a signed level and too few of its reports. Liars can have moved that level by the reach's
+//! tolerance and no further, so the level give or take the tolerance stands in for the bracket.
 
 use std::ops::Deref;
 
 use basin_api::wire::{OutcomeJson, Verdict};
 use basin_archive::Archive;
-use basin_reading::{Bracket, Epoch};
+use basin_reading::{Bracket, Epoch, Roster};
 use serde::{Deserialize, Serialize};
 
 use crate::Place;
@@ -18,7 +21,8 @@ pub const NARROW_MM: u32 = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Evidence {
-    /// It lacks the relay's own additions, which may change, but for the datum. Beside a bracket its verdict is `Unknown`.
+    /// It lacks the relay's own additions, which may change, but for the datum. Beside a bracket of reports
+    /// its verdict is `Unknown`.
     #[serde(flatten)]
     outcome: OutcomeJson,
     /// The low end and the high end.
@@ -50,7 +54,13 @@ impl Evidence {
                 bracket_mm: Some([bracket.low_mm(), bracket.high_mm()]),
                 ..OutcomeJson { verdict: Verdict::Unknown, ..outcome }.into()
             },
-            _ => level_mm.map(|_| outcome.into())?,
+            Some(_) => outcome.into(),
+            None => {
+                let level_mm = level_mm?;
+                let range_mm = archive.roster_at(outcome.epoch).map(|it| doubt_mm(&it, level_mm));
+                let bracket_mm = range_mm.filter(|it| !decides_alike(place, level_mm, *it));
+                Self { bracket_mm, ..outcome.into() }
+            }
         };
         evidence.outcome.datum = archive.datum_at(outcome.epoch);
         Some(evidence)
@@ -70,19 +80,46 @@ impl Evidence {
         self.range_mm().map(|[_, high_mm]| high_mm)
     }
 
+    /// What a relay goes by if its reports bear the signed level out.
+    pub fn if_borne_out(self) -> Self {
+        Self { bracket_mm: self.bracket_mm.filter(|_| self.signed_reading().is_none()), ..self }
+    }
+
     pub fn signed(self) -> Option<OutcomeJson> {
         self.bracket_mm.is_none().then_some(self.outcome)
     }
 }
 
+/// Where the river may be, by a signed level alone. Without a tolerance nothing bounds it. The level
+/// then raises a stage, since a relay that gets no reports must still warn, and lowers none.
+fn doubt_mm(roster: &Roster, level_mm: i32) -> [i32; 2] {
+    roster.settings.tolerance_mm.map_or([level_mm, i32::MAX], |it| {
+        [level_mm.saturating_sub_unsigned(it), level_mm.saturating_add_unsigned(it)]
+    })
+}
+
 /// Whether the level leads to a stage that the bracket allows, whichever stage stood before.
 fn agrees(place: &Place, level_mm: i32, bracket: Bracket) -> bool {
-    let reached = |mm: i32| place.stages.partition_point(|it| it.level_mm <= mm);
-    let held = |mm: i32| reached(mm.saturating_add_unsigned(place.hysteresis_mm));
     let (low_mm, high_mm) = (bracket.low_mm(), bracket.high_mm());
     if bracket.bound_mm(level_mm) <= NARROW_MM {
-        reached(low_mm) <= reached(level_mm) && reached(high_mm) <= held(level_mm)
+        reached(place, low_mm) <= reached(place, level_mm)
+            && reached(place, high_mm) <= held(place, level_mm)
     } else {
-        reached(low_mm) == reached(level_mm) && held(high_mm) == held(level_mm)
+        decides_alike(place, level_mm, [low_mm, high_mm])
     }
+}
+
+fn decides_alike(place: &Place, level_mm: i32, [low_mm, high_mm]: [i32; 2]) -> bool {
+    reached(place, low_mm) == reached(place, level_mm)
+        && held(place, high_mm) == held(place, level_mm)
+}
+
+/// How many stages this level raises.
+fn reached(place: &Place, level_mm: i32) -> usize {
+    place.stages.partition_point(|it| it.level_mm <= level_mm)
+}
+
+/// How many stages it keeps standing.
+fn held(place: &Place, level_mm: i32) -> usize {
+    reached(place, level_mm.saturating_add_unsigned(place.hysteresis_mm))
 }

@@ -294,7 +294,7 @@ impl Rig {
             generation: 0,
             previous: [0; 32],
             from_epoch: 0,
-            settings: Settings { delta_ms: 10, tolerance_mm: None, authority },
+            settings: Settings { delta_ms: 10, tolerance_mm: Some(0), authority },
             stations,
             witnesses,
             annex: Default::default(),

@@ -33,6 +33,8 @@ pub struct Common {
     /// The first epoch that it has not been through.
     pub next: Epoch,
     gaps: Vec<RangeInclusive<Epoch>>,
+    /// The epochs whose level may have changed the stage at relays that hold their reports.
+    unproved: Vec<Epoch>,
 }
 
 impl Common {
@@ -63,6 +65,7 @@ impl Common {
 
     pub fn has_a_gap_been_filled(&self, archive: &Archive) -> bool {
         self.gaps.iter().any(|gap| archive.newest(gap.clone()).is_some())
+            || self.unproved.iter().any(|it| archive.bracket(*it).is_some())
     }
 
     /// Whether it renewed a warning by the clock, and the clock was wrong or readings were only late.
@@ -83,7 +86,8 @@ impl Common {
             } else {
                 Evidence::of(outcome, archive, &settings.place)
             };
-            if outcome.verdict == Verdict::Unknown && evidence.and_then(Evidence::signed).is_none()
+            if outcome.verdict == Verdict::Unknown
+                && evidence.is_none_or(|it| it.signed_reading().is_none())
             {
                 let joined = self.gaps.pop_if(|gap| gap.end() + 1 == outcome.epoch);
                 self.gaps.push(joined.map_or(outcome.epoch, |gap| *gap.start())..=outcome.epoch);
@@ -96,13 +100,21 @@ impl Common {
             self.next = outcome.epoch.saturating_add(1);
         }
         self.gaps.retain(|gap| latest.epoch.saturating_sub(*gap.end()) < LOOK_BACK_EPOCHS);
+        self.unproved.retain(|it| latest.epoch.saturating_sub(*it) < LOOK_BACK_EPOCHS);
     }
 
     fn observe(&mut self, settings: &Settings, reading: Evidence) {
         self.renew_until(settings, reading.time_ms.saturating_sub(1));
         let warning = self.warning(settings).map(|it| it.heading().sent_ms);
         let is_due = warning.is_some_and(|sent_ms| sent_ms + RENEW_MS <= reading.time_ms);
-        if (self.course.observe(&settings.place, reading) || is_due) && self.is_whole {
+        let mut theirs = self.course;
+        theirs.observe(&settings.place, reading.if_borne_out());
+        let has_turned = self.course.observe(&settings.place, reading);
+        if self.is_whole && theirs.stage(&settings.place) != self.course.stage(&settings.place) {
+            self.is_whole = false;
+            self.unproved.push(reading.epoch);
+        }
+        if (has_turned || is_due) && self.is_whole {
             self.write(settings, reading.time_ms, warning.is_some());
         }
         self.is_whole |= is_calm(&settings.place, reading);

@@ -194,7 +194,7 @@ async fn standing(
     State(basin): State<Arc<Basin>>,
     Segments(reach): Segments<String>,
 ) -> Result<Response, Refusal> {
-    Ok(Cache::Polled.on(Json(basin.reach(&reach)?.given.borrow().standing_warning())))
+    Ok(Cache::Polled.on(Json(basin.reach(&reach)?.given.borrow().told())))
 }
 
 /// A bare epoch stands for the newest message that carries that reading, so its answer may change.

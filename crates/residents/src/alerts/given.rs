@@ -263,7 +263,7 @@ impl Given {
     }
 }
 
-pub fn severity(stage: Option<&Stage>) -> Option<Severity> {
+fn severity(stage: Option<&Stage>) -> Option<Severity> {
     stage.map(|it| it.severity)
 }
 
@@ -314,7 +314,7 @@ fn outranks(
         && warning.stage.iter().all(|it| is_still_at(it, hysteresis_mm, latest))
 }
 
-fn is_still_at(stage: &Stage, hysteresis_mm: u32, latest: Evidence) -> bool {
+pub fn is_still_at(stage: &Stage, hysteresis_mm: u32, latest: Evidence) -> bool {
     latest.high_mm() >= Some(stage.level_mm.saturating_sub_unsigned(hysteresis_mm))
 }
 

@@ -17,8 +17,8 @@ use super::{Given, Settings, saved};
 use crate::Reach;
 
 const RETRY_EVERY: Duration = Duration::from_secs(1);
-/// Several of a peer's answers are kept for each reach. An honest one has about 250 bytes.
-const MAX_ANSWER_BYTES: usize = 4096;
+/// Several of a peer's answers are kept for each reach. An honest one has about 270 bytes for each message.
+const MAX_ANSWER_BYTES: usize = 8192;
 
 /// Clones share everything.
 #[derive(Clone)]
@@ -38,15 +38,16 @@ impl AlertMemory {
         Self { dir: dir.into(), given: Arc::default(), heard: Arc::default(), turn: Arc::default() }
     }
 
-    pub fn has_warning(&self, reach: ReachId) -> bool {
-        lock(&self.given).get(&reach).is_some_and(|it| it.borrow().standing_warning().is_some())
+    pub fn has_a_message(&self, reach: ReachId, now_ms: u64) -> bool {
+        let is_unexpired = |it: &Given| it.alerts.back().is_some_and(|it| it.is_unexpired(now_ms));
+        lock(&self.given).get(&reach).is_some_and(|it| is_unexpired(&it.borrow()))
     }
 
     /// Takes a peer's answer for `/alerts/{reach}/standing`, which is empty if it has given none.
     pub fn hear(&self, reach: ReachId, peer: &str, answer: &[u8]) {
-        let warning =
-            serde_json::from_slice(answer).ok().filter(|_| answer.len() <= MAX_ANSWER_BYTES);
-        lock(&self.heard).entry(reach).or_default().entry(peer.into()).or_default().note(warning);
+        let told = (answer.len() <= MAX_ANSWER_BYTES).then(|| serde_json::from_slice(answer).ok());
+        let told = told.flatten().unwrap_or_default();
+        lock(&self.heard).entry(reach).or_default().entry(peer.into()).or_default().note(told);
     }
 
     pub(super) fn peers(&self, reach: ReachId) -> Vec<Heard> {

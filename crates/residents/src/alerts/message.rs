@@ -238,8 +238,9 @@ impl Draft<'_> {
             (None, None) => "It is below every flood stage.".into(),
         };
         let when = words::date_and_clock(&self.reading.time_ms);
-        let span = words::span(self.reading.range_mm().unwrap_or_default());
-        match self.reading.bracket_mm {
+        let reading = self.reading.if_borne_out();
+        let span = words::span(reading.range_mm().unwrap_or_default());
+        match reading.bracket_mm {
             None => format!("The river stood {span} at {when}. {news}"),
             Some(_) => format!("The gauges' reports put the river {span} at {when}. {news}"),
         }
@@ -248,7 +249,7 @@ impl Draft<'_> {
     /// What anybody needs to check the alert: the signed text's fields and the signature, or the epoch whose
     /// reports give the bracket.
     fn parameters(&self) -> Vec<(&'static str, String)> {
-        let reading = &self.reading;
+        let reading = self.reading.if_borne_out();
         let proof = match (reading.bracket_mm, reading.verdict) {
             (Some([low_mm, high_mm]), _) => {
                 [("low_mm", low_mm.to_string()), ("high_mm", high_mm.to_string())]

@@ -1,8 +1,8 @@
-//! Ending the warnings that other relays have written of their own.
+//! Ending the messages that other relays have written of their own.
 //!
-//! No relay can derive those names. So in a flood each asks its peers which warning stands there, and
-//! names those once the river has fallen below a stage, in case the peer is gone by then. A peer is not trusted:
-//! all that its word can cause is that this relay repeats its own news of that fall.
+//! No relay can derive those names. So while it has an unexpired message, each asks its peers for theirs, and
+//! ends every one that its own newer message makes untrue, in case the peer is gone by then. A peer is not trusted:
+//! all that its word can cause is that this relay repeats its own newest message.
 //!
 //! A relay that lacks an epoch repeats its warning, since a peer may have ended that in a lull. It need not
 //! while every peer says that the same warning stands there.
@@ -11,79 +11,89 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use super::given::{ALERTS_KEPT, Given, Moment, severity};
-use super::message::{Heading, Settings};
-use crate::course::height;
+use super::given::{ALERTS_KEPT, Given, Moment, is_still_at};
+use super::message::{Alert, Heading, Settings};
 
-/// A relay's standing warning, as it tells its peers.
+/// A relay's message, as it tells its peers.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct Told {
     heading: Heading,
     settings: String,
+    /// `None` is the all clear.
+    stage_mm: Option<i32>,
+}
+
+impl From<&Alert> for Told {
+    fn from(alert: &Alert) -> Self {
+        let stage_mm = alert.stage.as_ref().map(|it| it.level_mm);
+        Self { heading: alert.heading().clone(), settings: alert.settings.clone(), stage_mm }
+    }
 }
 
 /// What a peer has said.
 #[derive(Clone, Default)]
 pub struct Heard {
-    /// The last warnings that it has named, oldest first. A consumer may have seen any, and not its successor.
-    warnings: VecDeque<Standing>,
+    /// The last messages that it has named, oldest first. A consumer may have seen any, and not its successor.
+    messages: VecDeque<Told>,
     /// It named the newest when it was last asked.
-    still_stands: bool,
+    is_current: bool,
 }
 
 impl Heard {
-    pub fn note(&mut self, answer: Option<Standing>) {
-        self.still_stands = answer.is_some();
-        self.warnings.retain(|it| Some(it) != answer.as_ref());
-        self.warnings.extend(answer);
-        if self.warnings.len() > ALERTS_KEPT {
-            self.warnings.pop_front();
-        }
+    pub fn note(&mut self, answer: Vec<Told>) {
+        self.is_current = !answer.is_empty();
+        self.messages.retain(|it| !answer.contains(it));
+        self.messages.extend(answer);
+        self.messages.drain(..self.messages.len().saturating_sub(ALERTS_KEPT));
     }
 }
 
 impl Given {
-    pub fn standing_warning(&self) -> Option<Standing> {
-        let warning = self.alerts.back().filter(|it| it.is_warning())?;
-        Some(Standing { heading: warning.heading().clone(), settings: warning.settings.clone() })
+    /// Its newest message, and those that had not expired by then. Oldest first.
+    pub fn told(&self) -> Vec<Told> {
+        let newest_ms = self.alerts.back().map_or(0, |it| it.heading().sent_ms);
+        self.alerts.iter().filter(|it| it.is_unexpired(newest_ms)).map(Told::from).collect()
     }
 
     pub fn is_upheld_by(&self, peers: &[Heard]) -> bool {
-        let own = self.standing_warning();
+        let own = self.alerts.back().map(Told::from);
         !peers.is_empty()
-            && peers.iter().all(|it| it.still_stands && it.warnings.back() == own.as_ref())
+            && peers.iter().all(|it| it.is_current && it.messages.back() == own.as_ref())
     }
 
-    pub fn end_peers_warnings(&mut self, settings: &Settings, peers: &[Heard], at: Moment) {
-        let mut newest = self.alerts.iter().rev();
-        let (Some(fall), earlier) = (newest.next(), newest.next()) else { return };
-        let (before, stage) = (earlier.and_then(|it| it.stage.as_ref()), fall.stage.as_ref());
-        // A stage of other settings may be on another datum, so only its severity can be compared.
-        let stages = [before.filter(|it| settings.place.stages.contains(it)), stage];
-        let is_lower = (height(stage) < height(stages[0]) || severity(stage) < severity(before))
-            && fall.settings == settings.digest();
-        if fall.is_warning() && !is_lower {
+    pub fn end_peers_messages(&mut self, settings: &Settings, peers: &[Heard], at: Moment) {
+        let Some(last) = self.alerts.back() else { return };
+        let (stage, digest, place) = (last.stage.as_ref(), settings.digest(), &settings.place);
+        if last.is_warning() && last.settings != digest {
             return;
         }
-        let is_owed = |it: &&Standing| {
-            it.settings == settings.digest()
+        let fallen_below = |told: &Told| {
+            let theirs = place.stages.iter().find(|it| Some(it.level_mm) == told.stage_mm);
+            theirs.filter(|it| {
+                Some(*it) != stage && !is_still_at(it, place.hysteresis_mm, last.reading)
+            })
+        };
+        let is_untrue = |it: &&Told| {
+            (it.stage_mm.is_some() != last.is_warning() || fallen_below(it).is_some())
+                && it.settings == digest
                 && (&it.heading.sender, it.heading.status)
                     == (&settings.issuer.sender, settings.issuer.status)
-                && it.heading.epoch().is_some_and(|epoch| epoch < fall.reading.epoch)
+                && it.heading.epoch().is_some_and(|epoch| epoch < last.reading.epoch)
                 && it.heading.expires_ms > Some(at.now_ms)
         };
-        let theirs = peers.iter().flat_map(|it| &it.warnings);
-        let mut owed = Vec::from_iter(theirs.filter(is_owed).map(|it| it.heading.clone()));
+        let untrue = peers.iter().flat_map(|it| &it.messages).filter(is_untrue);
+        let before = untrue.clone().filter_map(fallen_below).max_by_key(|it| it.level_mm);
+        let mut owed = Vec::from_iter(untrue.map(|it| it.heading.clone()));
         // It names them all, since it may push the message that has ended another out of the feed.
         let ended = self.alerts.iter().flat_map(|it| &it.references);
         if owed.iter().any(|it| !ended.clone().any(|ended| reference(ended) == reference(it))) {
-            if fall.is_warning() {
-                owed.extend(fall.references.iter().chain([fall.heading()]).cloned());
+            if last.is_warning() {
+                owed.extend(last.references.iter().chain([last.heading()]).cloned());
             }
             owed.sort_by(|one, other| reference(one).cmp(&reference(other)));
             owed.dedup_by(|one, other| reference(one) == reference(other));
-            let stages = if fall.is_warning() { stages } else { [None; 2] };
-            self.give(settings.write(at.dates(), fall.reading, stages, owed), at);
+            let stages = [stage.and(before).or(stage), stage];
+            self.give(settings.write(at.dates(), last.reading, stages, owed), at);
         }
     }
 }

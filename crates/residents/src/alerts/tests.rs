@@ -50,7 +50,7 @@ fn charter() -> Roster {
         generation: 0,
         previous: [0; 32],
         from_epoch: 0,
-        settings: basin_reading::Settings { delta_ms: 100, tolerance_mm: None, authority },
+        settings: basin_reading::Settings { delta_ms: 100, tolerance_mm: Some(0), authority },
         stations: (1..=30).map(station).collect(),
         witnesses: Vec::new(),
         annex: Default::default(),
@@ -241,7 +241,7 @@ fn a_warning_that_two_relays_write_within_a_second_is_ended_once() {
             .eq([&peer.watcher.given.alerts[0].document.xml])
     );
     relay.watcher.peers = vec![Default::default()];
-    relay.watcher.peers[0].note(peer.watcher.given.standing_warning());
+    relay.watcher.peers[0].note(peer.watcher.given.told());
     for (minute, level_mm) in [(20, 5000), (21, CALM_MM)] {
         relay.learn(minute..minute + 1, level_mm);
         relay.run(minute);

@@ -153,7 +153,7 @@ impl Watcher {
         let renewed_ms = warning.map_or(0, |it| it.heading().sent_ms).min(now_ms);
         common.renew_until(settings, if is_silent { now_ms } else { renewed_ms });
         given.update(settings, common, at);
-        given.end_peers_warnings(settings, &self.peers, at);
+        given.end_peers_messages(settings, &self.peers, at);
         self.has_judged = true;
     }
 }

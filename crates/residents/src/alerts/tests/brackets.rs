@@ -8,8 +8,14 @@ const WATCH: &str = "Mill Bridge: Flood watch";
 
 impl Relay {
     fn with_stations() -> Self {
+        Self::with_tolerance(Some(500))
+    }
+
+    fn with_tolerance(tolerance_mm: Option<u32>) -> Self {
         let relay = Self::steady(10);
-        relay.archive.publish_roster(charter().into(), None);
+        let mut charter = charter();
+        charter.settings.tolerance_mm = tolerance_mm;
+        relay.archive.publish_roster(charter.into(), None);
         relay
     }
 
@@ -111,4 +117,51 @@ fn a_level_that_is_fetched_before_its_reports_neither_raises_nor_ends_a_warning(
         assert_eq!(consumer.poll(&mut relay, 12), standing);
         assert_eq!(consumer.messages.len(), standing.len());
     }
+}
+
+#[test]
+fn a_level_whose_reports_never_come_proves_only_what_the_tolerance_leaves() {
+    let (mut relay, mut consumer) = (Relay::with_stations(), Consumer::default());
+    let levels: [(_, &[_]); 6] = [
+        (3400, &NONE),
+        (3500, &[WATCH]),
+        (2700, &[WATCH]),
+        (2400, &[WATCH]),
+        (2399, &NONE),
+        (MAJOR_MM, &[MAJOR]),
+    ];
+    for (minute, (level_mm, standing)) in (10..).zip(levels) {
+        relay.learn(minute..minute + 1, level_mm);
+        assert_eq!(consumer.poll(&mut relay, minute), standing, "{level_mm}");
+    }
+    assert_eq!(consumer.messages.len(), 3);
+    assert!(consumer.messages.values().all(|it| it.contains("basin:signature")));
+}
+
+#[test]
+fn without_a_tolerance_a_level_whose_reports_never_come_ends_no_warning() {
+    let (mut relay, mut consumer) = (Relay::with_tolerance(None), Consumer::default());
+    for (minute, level_mm) in [(10, 3000), (11, CALM_MM)] {
+        relay.learn(minute..minute + 1, level_mm);
+        assert_eq!(consumer.poll(&mut relay, minute), [WATCH]);
+    }
+    relay.hear_reports(12, &[(15, CALM_MM)]);
+    relay.learn(12..13, CALM_MM);
+    assert_eq!(consumer.poll(&mut relay, 12), NONE);
+}
+
+#[test]
+fn a_relay_that_gets_the_reports_of_a_rise_late_ends_the_other_relays_warning() {
+    let (mut relays, mut consumer) =
+        ([(); 2].map(|()| Relay::with_stations()), Consumer::default());
+    relays.iter().for_each(|it| it.learn(10..11, 3000));
+    let [steady, late] = &mut relays;
+    steady.hear_reports(10, &[(30, 3000)]);
+    assert_eq!(consumer.poll(steady, 10), [WATCH]);
+    late.run(10);
+    for (minute, level_mm) in [(10, 3000), (11, CALM_MM)] {
+        late.hear_reports(minute, &[(30, level_mm)]);
+    }
+    late.learn(11..12, CALM_MM);
+    assert_eq!(consumer.poll(late, 11), NONE);
 }

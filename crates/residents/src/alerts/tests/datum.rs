@@ -89,6 +89,6 @@ fn a_peers_warning_does_not_make_a_lower_datum_pass_for_a_fall() {
     }
     peer.run(20);
     relay.watcher.peers = vec![Default::default()];
-    relay.watcher.peers[0].note(peer.watcher.given.standing_warning());
+    relay.watcher.peers[0].note(peer.watcher.given.told());
     assert_eq!(Consumer::default().poll(&mut relay, 21), [MAJOR]);
 }

@@ -29,7 +29,7 @@ impl Relay {
 
     /// The peer names its warning, and then answers no more.
     fn hear(&mut self, memory: &AlertMemory, peer: &Self) {
-        let answer = serde_json::to_vec(&peer.watcher.given.standing_warning()).unwrap();
+        let answer = serde_json::to_vec(&peer.watcher.given.told()).unwrap();
         [&answer[..], b""].into_iter().for_each(|it| memory.hear(ReachId(7), "peer", it));
         self.watcher.peers = memory.peers(ReachId(7));
     }
@@ -314,7 +314,7 @@ fn an_epoch_that_is_lacking_repeats_no_warning_while_that_stands_at_every_peer()
     let (mut relay, mut consumer) = (Relay::steady(20), Consumer::default());
     consumer.poll(&mut relay, 19);
     let memory = AlertMemory::new(relay.dir.path());
-    let same = serde_json::to_vec(&relay.watcher.given.standing_warning()).unwrap();
+    let same = serde_json::to_vec(&relay.watcher.given.told()).unwrap();
     for (minute, answer) in [(21, &same[..]), (22, &same), (23, b"null")] {
         memory.hear(ReachId(7), "one", &same);
         memory.hear(ReachId(7), "two", answer);
@@ -389,6 +389,48 @@ fn assert_that_a_peers_major_warning_ends_at(level_mm: i32, left: &[&str]) {
     relay.learn(20..21, 5000);
     relay.learn(21..22, level_mm);
     assert_eq!(consumer.poll(&mut relay, 21), left, "it still stands");
+}
+
+#[test]
+fn a_peers_own_warning_is_ended_though_it_is_first_heard_of_after_the_fall() {
+    for (level_mm, left) in [(CALM_MM, &NONE[..]), (5000, &["Mill Bridge: down to Flood"])] {
+        let (mut peer, mut relay, mut consumer) =
+            (Relay::new(), Relay::steady(20), Consumer::default());
+        peer.learn(19..20, MAJOR_MM);
+        assert_eq!(consumer.poll(&mut peer, 19), [MAJOR]);
+        for it in [&mut peer, &mut relay] {
+            it.learn(20..21, level_mm);
+            it.run(20);
+        }
+        relay.hear(&AlertMemory::new(relay.dir.path()), &peer);
+        assert_eq!(consumer.poll(&mut relay, 21), left);
+    }
+}
+
+#[test]
+fn a_peers_own_all_clear_does_not_stand_beside_the_next_flood() {
+    let (mut peer, mut relay, mut consumer) =
+        (Relay::new(), Relay::steady(20), Consumer::default());
+    for (minute, level_mm) in [(19, MAJOR_MM), (20, CALM_MM)] {
+        peer.learn(minute..minute + 1, level_mm);
+        consumer.poll(&mut peer, minute);
+    }
+    relay.learn(20..21, CALM_MM);
+    relay.learn(21..22, MAJOR_MM);
+    relay.hear(&AlertMemory::new(relay.dir.path()), &peer);
+    consumer.poll(&mut relay, 21);
+    assert_eq!(consumer.unended(21), [MAJOR]);
+}
+
+#[test]
+#[should_panic(expected = "it still stands")]
+fn known_issue_a_warning_ends_though_no_other_relay_has_ever_heard_of_it() {
+    let (mut peer, mut relay, mut consumer) =
+        (Relay::new(), Relay::steady(20), Consumer::default());
+    peer.learn(19..20, MAJOR_MM);
+    assert_eq!(consumer.poll(&mut peer, 19), [MAJOR]);
+    relay.learn(20..21, CALM_MM);
+    assert_eq!(consumer.poll(&mut relay, 20), NONE, "it still stands");
 }
 
 #[tokio::test]
