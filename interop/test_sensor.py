@@ -388,8 +388,46 @@ def test_a_frozen_sdi12_sensor_that_is_only_fetched_from_gives_no_level(station_
             assert soon(lines, "4000 mm")
 
 
+def basin_says(*argv) -> tuple[bool, str]:
+    done = subprocess.run([BASIN, *argv], capture_output=True, text=True)
+    return done.returncode == 0, done.stdout + done.stderr
+
+
+def test_the_staff_gauge_shows_a_wrong_byte_order_or_scale(gauge, station_file):
+    gauge.registers = [int.from_bytes((1036).to_bytes(2), "little")]
+    for keys, is_right, clue in [
+        ({}, False, "`low_byte_first = true`, with which the gauge gives 1036 mm"),
+        ({"low_byte_first": True, "scale_mm": 10.0}, False, "gives 10360 mm, which is over"),
+        ({"low_byte_first": True}, True, "1036 mm, which agrees"),
+    ]:
+        agrees, text = basin_says("gauge", station_file(gauge.sensor(**keys)), "--staff-mm=1040")
+        assert agrees == is_right and clue in text, text
+
+
+def test_no_station_joins_with_a_byte_order_that_may_be_wrong(gauge, tmp_path):
+    (tmp_path / "authority").write_text(basin_says("keygen", tmp_path / "authority.key")[1])
+    desk = ["--authority", tmp_path / "authority", "--witnesses", f"127.0.0.1:{free_port()}"]
+    assert basin_says("enrol", tmp_path / "desk", *desk)[0]
+
+    def join(name: str, *options: str, **keys: object) -> tuple[bool, str]:
+        (tmp_path / "sensor.toml").write_text(gauge.sensor(**keys))
+        site = ["--sensor", tmp_path / "sensor.toml", "--dir", tmp_path / name, "--no-start"]
+        enrolment = tmp_path / "desk" / "basin.enrolment"
+        return basin_says("join", enrolment, "station", name, *site, *options)
+
+    assert join("r01-s01")[0], "1000 with its bytes swapped is outside `valid`"
+    gauge.registers = [int.from_bytes((1036).to_bytes(2), "little")]
+    for options, clue in [([], "3076 mm, but 1036 mm"), (["--staff-mm=1040"], "order is wrong")]:
+        has_joined, text = join("r01-s02", *options)
+        assert not has_joined and clue in text, text
+    assert join("r01-s02", "--staff-mm=1040", low_byte_first=True)[0]
+    gauge.broken = True
+    has_joined, text = join("r01-s03")
+    assert has_joined and "byte order is unchecked" in text, text
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the same bytes are a true 3,076 mm")
-def test_known_issue_a_wrong_byte_order_gives_no_level(gauge, station_file):
+def test_known_issue_a_wrong_byte_order_that_nobody_has_checked_gives_no_level(gauge, station_file):
     gauge.registers = [int.from_bytes((1036).to_bytes(2), "little")]
     with samples(station_file(gauge.sensor())) as lines:
         assert not soon(lines, "3076 mm")

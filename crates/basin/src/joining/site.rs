@@ -8,7 +8,9 @@ use anyhow::{Context, Result, bail, ensure};
 use basin_cluster::Role;
 use basin_node::config::{read_toml, write_toml};
 use basin_node::keys::{create_identity, load_identity, pin_path, save_pin};
-use basin_node::{CharterFile, MemberEntry, StationConfig, WitnessConfig, origin};
+use basin_node::{
+    CharterFile, MemberEntry, ModbusGauge, SensorConfig, StationConfig, WitnessConfig, origin,
+};
 use basin_reading::{Member, NodeKey, ReachId};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 
@@ -17,8 +19,9 @@ use super::configuration::Options;
 use super::service::Service;
 use crate::authority::register::Register;
 use crate::operate::check;
+use crate::shared::byte_order;
 use crate::shared::desk_files::{Enrolment, Reach, fingerprint, parse_name, reach_of};
-use crate::shared::system::{note, say};
+use crate::shared::system::{block_on, note, say};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -43,6 +46,10 @@ pub struct Args {
     /// Write the files, and start nothing
     #[arg(long)]
     no_start: bool,
+    /// For a station with a Modbus gauge: what the staff gauge reads now. It is needed if the gauge's
+    /// value is a level in more than one byte order
+    #[arg(long, allow_negative_numbers = true)]
+    staff_mm: Option<i32>,
 }
 
 /// What joining needs of a site's configuration.
@@ -67,7 +74,7 @@ pub fn run(args: Args) -> Result<()> {
         .with_context(|| format!("cannot make {}", service.dir.display()))?;
     let config = service.config();
     let is_new = !config.exists();
-    let applying = args.set_up(&service, &enrolment);
+    let applying = args.set_up(&service, &enrolment, is_new);
     if applying.is_err() && is_new {
         // So the command can be given again with other options.
         fs::remove_file(&config).ok();
@@ -85,15 +92,44 @@ pub fn run(args: Args) -> Result<()> {
 
 impl Args {
     /// Writes the site's files. Returns its entry, if it has yet to be admitted.
-    fn set_up(&self, service: &Service, enrolment: &Enrolment) -> Result<Option<Member>> {
+    fn set_up(
+        &self,
+        service: &Service,
+        enrolment: &Enrolment,
+        is_new: bool,
+    ) -> Result<Option<Member>> {
         let config = service.config();
         self.options.provide(&config, self.role, &self.name, enrolment)?;
         let site = Site::load(self.role, &config)
             .with_context(|| format!("{} cannot be set up as a {}", self.name, self.role))?;
+        // A station that runs may have its gauge's port open.
+        if is_new || self.staff_mm.is_some() {
+            self.check_gauge(&config)?;
+        }
         // Only now is the directory known to be this role's, whose user may read no other's secrets.
         let applying = self.furnish(&site, &config, enrolment);
         let applying = service.take_ownership().and(applying)?;
         service.check_sensor().map(|()| applying)
+    }
+
+    fn check_gauge(&self, config: &Path) -> Result<()> {
+        let station = (self.role == Role::Station).then(|| StationConfig::load(config));
+        let Some(SensorConfig::Modbus(gauge)) = station.transpose()?.map(|it| it.sensor) else {
+            ensure!(self.staff_mm.is_none(), byte_order::ONLY_MODBUS);
+            return Ok(());
+        };
+        let registers = block_on(ModbusGauge::new(gauge.clone(), None).registers());
+        let has_a_level = registers.as_ref().is_ok_and(|it| gauge.level_mm(it).is_ok());
+        match registers.and_then(|it| byte_order::check(&gauge, &it, self.staff_mm)) {
+            Ok(stage_mm) => note(format_args!("The gauge gives {stage_mm} mm.")),
+            Err(why) if has_a_level || self.staff_mm.is_some() => return Err(why),
+            Err(why) => note(format_args!(
+                "warning: the gauge's byte order is unchecked: {why:#}. Once it gives a level, run \
+                 `basin gauge {} --staff-mm` with the staff gauge's reading",
+                config.display()
+            )),
+        }
+        Ok(())
     }
 
     fn furnish(&self, site: &Site, config: &Path, enrolment: &Enrolment) -> Result<Option<Member>> {

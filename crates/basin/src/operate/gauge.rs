@@ -3,10 +3,11 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use basin_node::{ModbusGauge, SensorConfig, SlowGauge, StationConfig, TraceFile};
 use tokio::time::{MissedTickBehavior, interval};
 
+use crate::shared::byte_order;
 use crate::shared::system::{note, now_ms, say};
 
 #[derive(clap::Args)]
@@ -19,10 +20,19 @@ pub struct Args {
     /// Print a record for `basin calibrate fit`
     #[arg(long)]
     csv: bool,
+    /// What the staff gauge reads now. Check a Modbus gauge's byte order and scale by it, and end
+    #[arg(long, conflicts_with = "csv", allow_negative_numbers = true)]
+    staff_mm: Option<i32>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     let config = StationConfig::load(&args.config)?;
+    if args.staff_mm.is_some() {
+        let SensorConfig::Modbus(gauge) = config.sensor else { bail!(byte_order::ONLY_MODBUS) };
+        let registers = ModbusGauge::new(gauge.clone(), None).registers().await?;
+        let stage_mm = byte_order::check(&gauge, &registers, args.staff_mm)?;
+        return say(format_args!("{stage_mm} mm, which agrees with the staff gauge"));
+    }
     let mut gauge = match config.sensor {
         SensorConfig::Trace { path, trace_start_ms, max_age_s } => {
             let mut file = TraceFile::open(&path, trace_start_ms, max_age_s)?;

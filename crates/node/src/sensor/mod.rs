@@ -57,12 +57,21 @@ impl Reply {
     }
 }
 
-pub(crate) fn open(config: &SensorConfig, data_dir: &Path) -> Result<Box<dyn Sensor>> {
-    let memory = Some(data_dir);
+pub(crate) fn open(
+    config: &SensorConfig,
+    data_dir: &Path,
+    identity: &Path,
+) -> Result<Box<dyn Sensor>> {
+    // These lie beside the identity, so that an emptied data directory revives no gauge.
+    let sign_of_life = identity.with_extension("sign-of-life");
+    let memory = Some(&*sign_of_life);
     match config {
         SensorConfig::Trace { path, trace_start_ms, max_age_s } => {
             let max_age_s = max_age_s.or_else(|| replay::remembered_age_s(data_dir));
-            Ok(Box::new(replay::Replay::spawn(TraceFile::open(path, *trace_start_ms, max_age_s)?)?))
+            let file = TraceFile::open(path, *trace_start_ms, max_age_s)?;
+            Ok(Box::new(replay::Replay::spawn(
+                file.remembering(identity.with_extension("grown-trace")),
+            )?))
         }
         SensorConfig::Sdi12(it) => {
             Ok(Box::new(Polled::spawn(SlowGauge::sdi12(it.clone(), memory))?))

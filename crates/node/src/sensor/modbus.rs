@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 use std::{mem, thread};
 
 use crate::clock::now_ms;
-use anyhow::{Context as _, Result, anyhow, bail, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use basin_reading::Epoch;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -29,7 +29,7 @@ use tokio_modbus::client::{Client, Context, rtu, tcp};
 use tokio_modbus::{Request, Response, Slave};
 use tokio_serial::{ClearBuffer, SerialPort, SerialPortBuilderExt, StopBits};
 
-use super::life::{Life, WAITING};
+use super::life::Life;
 use super::rtu_line::RtuLine;
 use super::{NO_ANSWER, Reply, Sensor, UNREACHABLE};
 use crate::config::gauge::{GaugeConfig, Link, Parity, Table};
@@ -84,14 +84,14 @@ async fn answer_requests(
         };
         if !last.replace((epoch, tick_ms, Instant::now())).is_some_and(follows) {
             // It may have moved long ago, while this station took no samples.
-            gauge.signs = None;
+            gauge.life.miss_a_sample();
         }
         let due_ms = tick_ms.saturating_add(reply.held_ms);
         let is_in_time = || now_ms().saturating_sub(due_ms) <= max_age_ms;
         let sample = async {
             let asks = !gauge.unanswered;
             if asks && !is_in_time() {
-                gauge.signs = None;
+                gauge.life.miss_a_sample();
                 bail!("the station woke too long after the tick");
             }
             let level_mm = gauge.sample_mm().await;
@@ -113,14 +113,19 @@ struct Answers {
     fault: Option<u16>,
 }
 
+impl Answers {
+    fn sound_level(&self) -> Result<&[u16]> {
+        let Some(status) = self.fault else { return Ok(&self.level) };
+        bail!("the gauge reports a fault: its status is {status:#06x}")
+    }
+}
+
 pub struct ModbusGauge {
     config: GaugeConfig,
-    /// The counter and the value in the last sample, if the gauge answered it.
-    signs: Option<(Option<u16>, Vec<u16>)>,
     /// The last value that was a measurement. It stands in for a fault code, which is no sign of life.
     last_value: Option<Vec<u16>>,
-    /// Without this, the signs must change with every sample.
-    life: Option<Life>,
+    /// It goes by the counter and the value.
+    life: Life<(Option<u16>, Vec<u16>)>,
     /// Whether an answer may still be on its way that a new link would take for its own.
     unanswered: bool,
     /// The TCP connection on which the last sample was answered.
@@ -128,19 +133,12 @@ pub struct ModbusGauge {
 }
 
 impl ModbusGauge {
-    pub fn new(config: GaugeConfig, data_dir: Option<&Path>) -> Self {
+    pub fn new(config: GaugeConfig, memory: Option<&Path>) -> Self {
         let life = match config.counter_address {
-            Some(_) => config.max_age_s.map(Life::proved),
-            None => Some(Life::presumed(config.max_age_s.unwrap_or(DEFAULT_MAX_AGE_S), data_dir)),
+            Some(_) => Life::with_counter(config.max_age_s),
+            None => Life::without_counter(config.max_age_s.unwrap_or(DEFAULT_MAX_AGE_S), memory),
         };
-        Self {
-            unanswered: config.is_rtu(),
-            config,
-            signs: None,
-            last_value: None,
-            life,
-            kept: None,
-        }
+        Self { unanswered: config.is_rtu(), config, last_value: None, life, kept: None }
     }
 
     /// Whether the next sample will ask nothing.
@@ -150,27 +148,27 @@ impl ModbusGauge {
 
     /// The stage, within the timeout. Needs a Tokio runtime.
     pub async fn sample_mm(&mut self) -> Result<i32> {
-        let before = self.signs.take();
-        ensure!(!mem::take(&mut self.unanswered), "letting a late answer pass");
-        let timeout = Duration::from_millis(self.config.timeout_ms);
         let asked = Instant::now();
-        let answers = tokio::time::timeout(timeout, self.ask()).await.ok().context(NO_ANSWER)??;
-        let level_mm = match answers.fault {
-            Some(status) => Err(anyhow!("the gauge reports a fault: its status is {status:#06x}")),
-            None => self.config.level_mm(&answers.level),
-        };
+        let answers = self.ask_in_time().await.inspect_err(|_| self.life.miss_a_sample())?;
+        let level_mm = answers.sound_level().and_then(|it| self.config.level_mm(it));
         if level_mm.is_ok() {
             self.last_value = Some(answers.level);
         }
         let Some(value) = self.last_value.clone() else { return level_mm };
-        let signs = self.signs.insert((answers.counter, value));
-        let freshness = match (&mut self.life, before) {
-            (Some(life), _) => life.judge(signs, asked),
-            (None, None) => Err(anyhow!(WAITING)),
-            (None, Some(before)) if before != *signs => Ok(()),
-            (None, Some(_)) => Err(anyhow!("the gauge has not measured since last time")),
-        };
+        let freshness = self.life.judge((answers.counter, value), asked);
         level_mm.and_then(|it| freshness.map(|()| it))
+    }
+
+    /// The level's registers as they come, however old, for whoever checks their byte order.
+    pub async fn registers(mut self) -> Result<Vec<u16>> {
+        self.unanswered = false;
+        Ok(self.ask_in_time().await?.sound_level()?.to_vec())
+    }
+
+    async fn ask_in_time(&mut self) -> Result<Answers> {
+        ensure!(!mem::take(&mut self.unanswered), "letting a late answer pass");
+        let timeout = Duration::from_millis(self.config.timeout_ms);
+        tokio::time::timeout(timeout, self.ask()).await.ok().context(NO_ANSWER)?
     }
 
     async fn ask(&mut self) -> Result<Answers> {

@@ -33,13 +33,13 @@ impl Measurement {
 
 pub enum SlowGauge {
     /// With its port, once that is open.
-    Sdi12(Sdi12Config, Option<sdi12::Port>, Box<Life>),
+    Sdi12(Sdi12Config, Option<sdi12::Port>, Box<Life<Vec<f64>>>),
     Command(CommandConfig),
 }
 
 impl SlowGauge {
-    pub fn sdi12(config: Sdi12Config, data_dir: Option<&Path>) -> Self {
-        let life = Life::presumed(config.max_age_s, data_dir);
+    pub fn sdi12(config: Sdi12Config, memory: Option<&Path>) -> Self {
+        let life = Life::without_counter(config.max_age_s, memory);
         Self::Sdi12(config, None, life.into())
     }
 

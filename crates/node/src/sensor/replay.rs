@@ -1,8 +1,9 @@
 //! A [`Trace`] as a station's gauge. Each sample looks at the file, and reads it if it has changed.
 //!
 //! The configuration says whose file it is. A logger's rows expire, and a recording's hold until
-//! the next. A recording's last row holds for ever, unless rows have been added since the start:
-//! its owner may then have named the wrong kind, and no report is better than an old level.
+//! the next. A recording's last row holds for ever, unless rows have been added to it:
+//! its owner may then have named the wrong kind, and no report is better than an old level. A restart
+//! does not undo that, if the rows were added as their time came.
 
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
@@ -89,6 +90,9 @@ pub struct TraceFile {
     is_growing: bool,
     /// Another recording has taken its place, whose last line has no end.
     is_unsettled: bool,
+    /// Holds the fingerprint of a recording that has grown as a logger's file does.
+    memory: Option<PathBuf>,
+    is_remembered: bool,
 }
 
 impl TraceFile {
@@ -96,7 +100,10 @@ impl TraceFile {
         let version = version(path);
         let read = || {
             let text = table::text(&fs::read(path)?);
-            Trace::from_text(if max_age_s.is_some() { ended(&text) } else { &text })
+            match max_age_s {
+                Some(_) => Trace::from_loggers_text(ended(&text)),
+                None => Trace::from_text(&text),
+            }
         };
         let trace = read().with_context(|| format!("cannot use the trace {}", path.display()))?;
         let (path, is_growing, is_unsettled) = (path.to_owned(), false, false);
@@ -109,7 +116,16 @@ impl TraceFile {
             fault: None,
             is_growing,
             is_unsettled,
+            memory: None,
+            is_remembered: false,
         })
+    }
+
+    pub fn remembering(self, memory: PathBuf) -> Self {
+        let kept = fs::read_to_string(&memory).unwrap_or_default();
+        let rows = kept.split(' ').next().and_then(|it| it.parse().ok());
+        let is_growing = rows.is_some_and(|it| self.trace.fingerprint(it) == kept);
+        Self { memory: Some(memory), is_growing, is_remembered: is_growing, ..self }
     }
 
     /// What a station would report at this time. It blocks while it looks at the file.
@@ -122,6 +138,7 @@ impl TraceFile {
         if let Some(fault) = &self.fault {
             bail!("the trace has changed, and cannot be used: {fault}");
         }
+        ensure!(!self.trace.is_empty(), "the logger has written no row yet");
         let offset_ms = time_ms.wrapping_sub(self.start_ms).cast_signed();
         let (row, end_ms) = (self.trace.row_at(offset_ms), self.trace.end_ms());
         let ahead_ms = end_ms.saturating_sub(offset_ms);
@@ -133,8 +150,14 @@ impl TraceFile {
             ensure!(is_fresh || !is_ahead, "the trace's last measurement is dated in the future");
             ensure!(is_fresh, "the trace's last measurement is older than `max_age_s`");
         } else {
+            let is_recent = ahead_ms >= -1000 * i64::from(DEFAULT_MAX_AGE_S);
+            self.is_remembered &= self.is_growing;
+            if self.is_growing && !self.is_remembered && is_recent && ahead_ms <= MAX_AHEAD_MS {
+                let write = |it| fs::write(it, self.trace.fingerprint(usize::MAX)).is_ok();
+                self.is_remembered = self.memory.as_ref().is_none_or(write);
+            }
             ensure!(
-                !self.is_growing || ahead_ms >= -1000 * i64::from(DEFAULT_MAX_AGE_S),
+                !self.is_growing || is_recent,
                 "the trace has grown and then stopped. If a logger writes it, set `kind = \"logger\"`"
             );
         }
@@ -147,12 +170,15 @@ impl TraceFile {
         let text = table::text(&fs::read(&self.path)?);
         let is_settled = mem::replace(&mut self.version, now) == now;
         self.is_unsettled = false;
+        if self.max_age_s.is_some() {
+            return Trace::from_loggers_text(ended(&text)).map(|it| self.trace = it);
+        }
         if !text.ends_with('\n') && Trace::from_text(&text).is_ok_and(|it| it == self.trace) {
             return Ok(());
         }
         let trace = Trace::from_text(ended(&text));
         let goes_on = trace.as_ref().is_ok_and(|it| *it == self.trace || it.extends(&self.trace));
-        if !text.ends_with('\n') && !goes_on && !self.is_growing && self.max_age_s.is_none() {
+        if !text.ends_with('\n') && !goes_on && !self.is_growing {
             self.is_unsettled = !is_settled;
             ensure!(is_settled, "its last line may be half written");
             self.trace = Trace::from_text(&text)?;
@@ -224,6 +250,32 @@ mod tests {
         let steps = [("", 9000), ("9000,7\n", 9000), ("9005,8\n", 9005), ("", 9065), ("", 9066)];
         assert_eq!(reports(None, steps), [Some(1000), Some(7), Some(8), Some(8), None]);
         assert_eq!(reports(None, [("5,7", 5), ("", 9000)]), [Some(1000), None]);
+    }
+
+    #[test]
+    fn a_restart_does_not_revive_a_dead_logger_that_is_configured_as_a_trace() {
+        let dir = tempfile::tempdir().unwrap();
+        let started = |rows| {
+            let (file, trace) = open(dir.path(), rows, None);
+            (file, trace.remembering(dir.path().join("memory")))
+        };
+        let (mut file, mut trace) = started("0,1\n");
+        writeln!(file, "5,2").unwrap();
+        assert_eq!(trace.sample_mm(5000).unwrap(), 2);
+        assert!(started("0,1\n5,2\n10,3\n").1.sample_mm(9_000_000).is_err());
+        assert_eq!(started("0,1\n5,7\n").1.sample_mm(9_000_000).unwrap(), 7, "another recording");
+    }
+
+    #[test]
+    fn a_logger_may_have_written_no_row_at_the_start() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for text in ["", "seconds,lev", "seconds,level_mm\r\n", "seconds,level_mm\n5,7"] {
+            fs::write(&file, text).unwrap();
+            let mut trace = TraceFile::open(file.path(), 0, Some(60)).unwrap();
+            assert!(trace.sample_mm(5000).unwrap_err().to_string().contains("no row yet"));
+            fs::write(&file, "seconds,level_mm\n5,70\n").unwrap();
+            assert_eq!(trace.sample_mm(5000).unwrap(), 70);
+        }
     }
 
     #[test]

@@ -65,7 +65,7 @@ impl Port {
 pub(super) async fn measure(
     config: &Sdi12Config,
     kept: &mut Option<Port>,
-    life: &mut Life,
+    life: &mut Life<Vec<f64>>,
 ) -> Result<Measurement> {
     if let Some(port) = kept.as_mut().filter(|it| it.may_owe_values) {
         Bus::new(port, config).drop_late_answers().await;
@@ -79,7 +79,7 @@ pub(super) async fn measure(
     let level_mm = config.scale().level_mm(*value)?;
     // Only now, since a fault code is no sign of life.
     if config.is_continuous() {
-        life.judge(&values, asked)?;
+        life.judge(values, asked)?;
     }
     Ok(Measurement { level_mm, time_ms })
 }
@@ -403,7 +403,7 @@ mod tests {
         };
         let first_level_mm = async {
             for _ in 0..10 {
-                if let Ok(it) = measure(&config, &mut kept, &mut Life::proved(1)).await {
+                if let Ok(it) = measure(&config, &mut kept, &mut Life::with_counter(None)).await {
                     return Some(it.level_mm);
                 }
             }

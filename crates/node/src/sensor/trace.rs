@@ -13,7 +13,7 @@ const COLUMNS: [&str; 2] = ["seconds", "level_mm"];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Trace {
-    /// In order of time, and never empty.
+    /// In order of time. Only a logger's file may have none.
     rows: Vec<Row>,
 }
 
@@ -34,6 +34,15 @@ impl Trace {
     }
 
     pub(super) fn from_text(text: &str) -> Result<Self> {
+        Some(Self::read(text)?).filter(|it| !it.is_empty()).context("it has no rows")
+    }
+
+    /// A logger that has just begun its file has written no row, or not even the header.
+    pub(super) fn from_loggers_text(text: &str) -> Result<Self> {
+        if text.trim().is_empty() { Ok(Self { rows: Vec::new() }) } else { Self::read(text) }
+    }
+
+    fn read(text: &str) -> Result<Self> {
         let places = |names: &[String]| {
             let [seconds, level] = COLUMNS.map(|column| names.iter().position(|it| it == column));
             seconds.zip(level)
@@ -57,7 +66,6 @@ impl Trace {
             ensure!(is_in_order, "line {number}: `seconds` goes backwards");
             rows.push(row);
         }
-        ensure!(!rows.is_empty(), "it has no rows");
         rows.shrink_to_fit();
         Ok(Self { rows })
     }
@@ -69,7 +77,22 @@ impl Trace {
 
     /// The last row at or before this time, or else the first.
     pub(super) fn row_at(&self, offset_ms: i64) -> Row {
-        self.rows[self.rows.partition_point(|row| row.offset_ms <= offset_ms).saturating_sub(1)]
+        let at = self.rows.partition_point(|row| row.offset_ms <= offset_ms).saturating_sub(1);
+        self.rows.get(at).copied().unwrap_or(Row { offset_ms, value: None })
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.rows.is_empty()
+    }
+
+    /// Names its first rows, or all if it has fewer: their number, and a checksum.
+    pub(super) fn fingerprint(&self, rows: usize) -> String {
+        let (rows, mut sum) = (&self.rows[..rows.min(self.rows.len())], crc32fast::Hasher::new());
+        for row in rows {
+            sum.update(&row.offset_ms.to_le_bytes());
+            sum.update(&row.value.unwrap_or(i32::MIN).to_le_bytes());
+        }
+        format!("{} {:08x}", rows.len(), sum.finalize())
     }
 
     /// The time of the last row.
