@@ -9,12 +9,10 @@ The older entries that are linked here argue with four witnesses. With five, mos
 
 | Case | Why it stays |
 |---|---|
-| A gauge with the wrong byte order reports a wrong level | Choice. The swapped value is a level too, and a rule on the values' steps would also drop a sound gauge at a surge: [argument](gauges-that-give-no-sign.md) |
-| A gauge that froze while its station was off reports an old level. So does a logger that is dead or ahead, if its file is configured as a `trace` | The first is a choice: to wait for a first change would show no level to somebody who wires a gauge on calm water. The second is forced, since a recording must replay: [decision](gauges-show-life.md) |
+| A station that is configured wrongly, and that nobody has checked, reports a wrong or old level | Forced. The swapped value is a level too, and a dead logger's file is a recording, which must replay. To refuse every unchecked station would stop those that are right: [decision](gauges-are-checked-once.md) |
 | The scorecard misses a drift, or flags a sound gauge | Forced while the lags are unknown: [case 13](limits-checked.md). The one flag in 320 trials is not forced, and [the rules that were tried](scoring-by-medians.md) did not end it |
 | A dam that was paused with all its clocks shows an old level | Choice. It looks like a dam whose sources are silent for a second. To ask the witnesses at each poll would blind it whenever none answers: [argument](wrong-answers-that-stay.md) |
-| A message stands until it expires, after its consumer has changed relays | A relay cannot reference a message that it has never heard of: [trial](testing-swaps-stages-and-datums.md), [bug 759](bug-759-peers-earlier-warning-stood.md) |
-| A relay that lacks an epoch's reports warns by the signed level | Choice. A relay that never gets reports must still warn: [trial](testing-swaps-stages-and-datums.md) |
+| A message stands until it expires, after its consumer has changed relays | Forced while the relays cannot reach each other, since CAP ends a message only by its name: [options](levels-without-reports.md#messages-that-another-relay-has-written). That a relay without a flood does not ask its peers is a choice, which saves a request a second for each reach |
 
 ## Stations
 
@@ -72,7 +70,8 @@ The older entries that are linked here argue with four witnesses. With five, mos
 | The key was lost with 15 stations | [Rebuilding](rebuilding-a-reach.md) |
 | The signer picked a forged branch, and a recovery undid an eviction | The operator names the branch, and evictions are repeated ([O12](../docs/protocol.md#o-orders)) |
 | A dead command's steps stayed live | [An expiry for each step](an-expiry-for-each-step.md) |
-| A frozen gauge or a dead logger gave an old level | [Gauges show life](gauges-show-life.md) |
+| A frozen gauge or a dead logger gave an old level | [Gauges show life](gauges-show-life.md), and [a restart revives nothing](gauges-are-checked-once.md) |
+| A relay without an epoch's reports warned by a level that liars had moved | [Levels without reports](levels-without-reports.md) |
 | Converted flood stages were off | [Stages are stated](stages-are-stated.md) |
 | The public feed lacked a flood without saying so, and a peer's warning outlasted its stage | [A feed for each reach, and messages that name all they end](warnings-from-the-bracket.md) |
 | Reports were deleted after 30 days, or on any client's word | [Receipts](receipts-for-reports.md) |
