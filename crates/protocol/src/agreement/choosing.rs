@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use basin_reading::Signature;
 
+use super::allowance::Bill;
 use super::turns::{Turns, ValidLevel};
 use super::{
-    Awaited, Bid, ClosedView, Gathering, Grounded, Hindsight, Instance, Listed, Proposal,
-    ReportList, Reports, SignedBid, Step, Viewed, authors_of,
+    Allowances, Awaited, Bid, ClosedView, Gathering, Grounded, Hindsight, Instance, Listed,
+    Proposal, ReportList, Reports, SignedBid, Step, Viewed, authors_of,
 };
 use crate::identity::Identity;
 use crate::machine::Now;
@@ -23,6 +24,7 @@ pub struct Context<'a> {
     /// Whether it may vote on this epoch (C5). If not it only listens.
     pub may_sign: bool,
     pub awaited: Awaited,
+    pub allowances: &'a Allowances,
     /// It reads the archive, so it is called only for a bid.
     pub hindsight: &'a dyn Fn(&Instance) -> Hindsight,
 }
@@ -41,8 +43,9 @@ pub struct Choosing {
     has_bid: bool,
     /// It is time for its first bid, but the reports give no level yet, or one that is in doubt.
     lacks_a_level: bool,
-    /// It is the second of those, so it will bid once the overtime is over.
-    is_in_overtime: bool,
+    /// It is the second of those, and waits for these stations.
+    doubted: Seats,
+    pub bill: Bill,
     turns: Turns,
     /// An earlier permit is unsigned, so it may prevote no level yet (C6).
     pub is_barred: bool,
@@ -62,7 +65,8 @@ impl Choosing {
             viewed_ms: None,
             has_bid: false,
             lacks_a_level: false,
-            is_in_overtime: false,
+            doubted: Seats::default(),
+            bill: Bill::default(),
             turns: Turns::new(instance),
             is_barred: false,
             outbox: Vec::new(),
@@ -109,14 +113,15 @@ impl Choosing {
     /// After any message: does what waits for no timer, and returns what to send to which witness.
     pub fn advance(&mut self, at: Context) -> Vec<(Seat, Step)> {
         if at.may_sign && !self.has_closed() && self.gathering.is_full() {
-            self.close(at.now);
+            self.close(at);
         }
         let has_every_view = at.awaited.witnesses.without(self.viewers()).is_empty();
         if at.may_sign && self.owes_a_first_bid() && (has_every_view || self.lacks_a_level) {
             self.bid_first(at);
         }
+        self.read_the_meters(at);
         let next_turn_ms = self.next_end().map(|(end_ms, _)| at.now.unix_ms_at(end_ms));
-        let to_sign = [self.closes_at_ms(at), self.bids_at_ms(at.now), next_turn_ms];
+        let to_sign = [self.closes_at_ms(at), self.bids_at_ms(at), next_turn_ms];
         let to_sign = to_sign.into_iter().flatten().filter(|_| at.may_sign);
         self.wake_at_ms = to_sign.chain(self.gathering.passes_on_at_ms()).min();
         std::mem::take(&mut self.outbox)
@@ -134,9 +139,9 @@ impl Choosing {
         }
         if at.may_sign {
             if is_due(self.closes_at_ms(at)) {
-                self.close(at.now);
+                self.close(at);
             }
-            if is_due(self.bids_at_ms(at.now)) {
+            if is_due(self.bids_at_ms(at)) {
                 self.bid_first(at);
             }
             self.end_turns(at.now);
@@ -173,12 +178,30 @@ impl Choosing {
         self.views.contains_key(&self.seat)
     }
 
-    fn closes_at_ms(&mut self, at: Context) -> Option<u64> {
-        (!self.has_closed()).then(|| self.gathering.closes_at_ms(at.now, at.awaited.stations))?
+    /// The stations for whose reports it has yet to close.
+    fn late(&self, at: Context) -> Seats {
+        let is_waiting = at.may_sign && !(self.has_closed() || self.gathering.is_full());
+        let late = at.awaited.stations.without(self.gathering.reports().authors());
+        if is_waiting { late } else { Seats::default() }
+    }
+
+    fn closes_at_ms(&self, at: Context) -> Option<u64> {
+        let closes_at_ms = || self.gathering.closes_at_ms(at.now, self.late(at), at.allowances);
+        (!self.has_closed()).then(closes_at_ms)?
+    }
+
+    fn read_the_meters(&mut self, at: Context) {
+        let (now, late) = (at.now, self.late(at));
+        let doubted = if self.owes_a_first_bid() { self.doubted } else { Seats::default() };
+        let since = |from_ms: Option<u64>| now.unix_ms.checked_sub(from_ms?);
+        self.bill.wait.read(late, || since(self.gathering.late_from_ms(now)));
+        self.bill.overtime.read(doubted, || since(self.gathering.last_call_ms(now)));
     }
 
     /// A2: signs the authors of the reports that it holds.
-    fn close(&mut self, now: Now) {
+    fn close(&mut self, at: Context) {
+        let now = at.now;
+        self.bill.in_vain = self.late(at);
         self.closed_ms = Some(now.monotonic_ms);
         let reports = self.gathering.close();
         let (Instance { epoch, roster }, authors) = (self.instance(), authors_of(&reports));
@@ -220,15 +243,26 @@ impl Choosing {
 
     /// A3: when it waits for no more views. From the last call on, timely witnesses close together, so
     /// the wait counts from its own closing. The slowest epoch has no hop to spare.
-    fn bids_at_ms(&self, now: Now) -> Option<u64> {
-        if self.is_in_overtime && self.owes_a_first_bid() {
-            return Some(self.instance().overtime_ends_ms());
+    fn bids_at_ms(&self, at: Context) -> Option<u64> {
+        let now = at.now;
+        if !self.doubted.is_empty() && self.owes_a_first_bid() {
+            return self.doubted.iter().map(|seat| self.doubts_until_ms(at, seat)).min();
         }
         let viewed_ms =
             self.viewed_ms.filter(|_| self.owes_a_first_bid() && !self.lacks_a_level)?;
         let closed_ms = self.closed_ms.map_or(u64::MAX, |it| now.unix_ms_at(it));
         let from_ms = now.unix_ms_at(viewed_ms).min(closed_ms.max(self.instance().last_call_ms()));
         Some(from_ms + self.instance().hops_ms(1))
+    }
+
+    /// A3: while the level is in doubt, a station is awaited until the last call, and then for as much
+    /// overtime as it can pay for.
+    fn doubts_until_ms(&self, at: Context, seat: Seat) -> u64 {
+        let (instance, last_call_ms) = (self.instance(), self.gathering.last_call_ms(at.now));
+        last_call_ms.map_or(instance.overtime_ends_ms(), |it| {
+            let paid_ms = it + at.allowances.overtime_limit_ms(instance, seat);
+            paid_ms.min(instance.overtime_ends_ms()).max(it)
+        })
     }
 
     /// A3: witnesses that hold the same views merge them alike, and so as a rule bid the same level.
@@ -243,17 +277,17 @@ impl Choosing {
         let mut merged = Reports::default();
         self.views.values().for_each(|(_, reports)| merged.extend(reports));
         let wanted = |(level_mm, reports): &(i32, ReportList)| {
-            self.gathering.worth_overtime(*level_mm, reports, at.awaited.stations)
+            let late = at.awaited.stations.without(authors_of(reports)).iter();
+            let late = late.filter(|it| at.now.unix_ms < self.doubts_until_ms(at, *it)).collect();
+            let is_wanted = hindsight.wants(instance, (*level_mm, reports), late);
+            if is_wanted { late } else { Seats::default() }
         };
         let level = level_of(&merged).filter(|it| wanted(it).is_empty()).or_else(|| {
             merged.extend(&held.first_of(held.authors()));
             level_of(&merged)
         });
-        let has_time = at.now.unix_ms < instance.overtime_ends_ms();
-        let wanted = level.as_ref().map(wanted).unwrap_or_default();
-        self.gathering.given_overtime.note(wanted, has_time);
-        self.is_in_overtime = has_time && !wanted.is_empty();
-        let level = level.filter(|_| !self.is_in_overtime);
+        self.doubted = level.as_ref().map(wanted).unwrap_or_default();
+        let level = level.filter(|_| self.doubted.is_empty());
         (self.has_bid, self.lacks_a_level) = (level.is_some(), level.is_none());
         if let Some((level_mm, reports)) = level {
             let views = self.views.values().map(|(view, _)| *view).take(self.quorum()).collect();

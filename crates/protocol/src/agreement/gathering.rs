@@ -12,10 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use basin_reading::{NodeKey, Signature};
 
 use super::last_call::LastCall;
-use super::overtime::GivenOvertime;
-use super::statistic::is_in_doubt;
 use super::tick::HeldStations;
-use super::{Begun, Instance, Report, ReportList, Reports, authors_of};
+use super::{Allowances, Begun, Instance, Report, ReportList, Reports};
 use crate::machine::Now;
 use crate::offence::Offence;
 use crate::seats::{Seat, Seats};
@@ -37,9 +35,6 @@ pub struct Gathering {
     tick_proved_ms: Option<u64>,
     held: HeldStations,
     last_call: LastCall,
-    /// The stations that it would wait for past the last call, and those that it has (A3).
-    owed_overtime: Seats,
-    pub(super) given_overtime: GivenOvertime,
 }
 
 impl Gathering {
@@ -55,24 +50,6 @@ impl Gathering {
             tick_proved_ms: None,
             held: HeldStations::default(),
             last_call: LastCall::default(),
-            owed_overtime: Seats::default(),
-            given_overtime: GivenOvertime::default(),
-        }
-    }
-
-    /// While the level is in doubt, it will wait for these stations past the last call.
-    #[must_use]
-    pub fn with_overtime_for(self, owed_overtime: Seats) -> Self {
-        Self { owed_overtime, ..self }
-    }
-
-    /// A3: the stations whose reports are worth the overtime, because these leave this level in doubt.
-    pub(super) fn worth_overtime(&self, level_mm: i32, list: &ReportList, awaited: Seats) -> Seats {
-        let late = awaited.without(authors_of(list));
-        let levels = list.iter().map(|(_, it)| it.level_mm).collect();
-        match is_in_doubt(level_mm, levels, self.instance.roster.quorum()) {
-            true => late.without(late.without(self.owed_overtime)),
-            false => Seats::default(),
         }
     }
 
@@ -206,19 +183,35 @@ impl Gathering {
         self.reports.authors().len() >= self.instance.roster.quorum().honest_majority()
     }
 
-    /// A2: when it may close on fewer reports than that. `None` until more has come.
-    pub(super) fn closes_at_ms(&self, now: Now, awaited: Seats) -> Option<u64> {
-        let (instance, authors) = (&self.instance, self.reports.authors());
-        if authors.len() < instance.roster.quorum().honest_alone() {
-            return None;
-        }
+    /// A2: when every timely report is in, whatever its clock says. Stations pay for the wait from then on.
+    pub(super) fn late_from_ms(&self, now: Now) -> Option<u64> {
+        let instance = &self.instance;
         // The report of a station that is held takes two hops more (T3).
         let hops = if self.held.waiting(&self.reports).is_empty() { 1 } else { 3 };
         let by_the_reports_ms = now.unix_ms_at(self.tick_proved_ms?) + instance.hops_ms(hops);
         let by_the_clock_ms = instance.tick_ms() + instance.hops_ms(hops.max(2));
-        let is_anybody_late = !awaited.without(authors).is_empty();
-        let waited_ms = if is_anybody_late { self.last_call.ends_ms(instance, now)? } else { 0 };
-        Some(by_the_reports_ms.max(by_the_clock_ms).max(waited_ms))
+        Some(by_the_reports_ms.max(by_the_clock_ms))
+    }
+
+    /// A2: when the whole wait is over, if that is known yet.
+    pub(super) fn last_call_ms(&self, now: Now) -> Option<u64> {
+        self.last_call.ends_ms(&self.instance, now)
+    }
+
+    /// A2: when it may close on fewer reports than that, if these stations are `late`. `None` until more has come.
+    pub(super) fn closes_at_ms(
+        &self,
+        now: Now,
+        late: Seats,
+        allowances: &Allowances,
+    ) -> Option<u64> {
+        if self.reports.authors().len() < self.instance.roster.quorum().honest_alone() {
+            return None;
+        }
+        let late_from_ms = self.late_from_ms(now)?;
+        let paid_ms = allowances.wait_limit_ms(&self.instance, late).map(|it| late_from_ms + it);
+        let waited_ms = paid_ms.into_iter().chain(self.last_call_ms(now)).min()?;
+        Some(late_from_ms.max(waited_ms))
     }
 
     /// A2: one report of each author, for its view.

@@ -29,12 +29,14 @@ impl Leftovers {
     }
 
     /// The echoes are in 3Δ later. A report that comes by 5Δ is scored however quick the proposal was.
-    /// One that has missed the last call is not, or liars could have all theirs sent in every epoch.
-    pub fn on_proposal(&mut self, instance: &Instance, now_ms: u64, authors: Seats) {
+    /// But where many have missed the close, liars could have all theirs sent in every epoch. Then only
+    /// those that are `held` by now are scored, and after the last call only the proposal's.
+    pub fn on_proposal(&mut self, instance: &Instance, now_ms: u64, authors: Seats, held: Seats) {
         let at_ms = (now_ms + instance.hops_ms(6)).max(instance.tick_ms() + instance.hops_ms(10));
         self.due = Some((at_ms, authors));
         let all = Seats::all(instance.roster.stations.len());
-        self.scored = if now_ms < instance.last_call_ms() { all } else { authors };
+        let timely = if instance.has_reports_to_spare(held) { all } else { held };
+        self.scored = if now_ms < instance.last_call_ms() { timely } else { authors };
     }
 
     pub fn wake_at_ms(&self) -> Option<u64> {

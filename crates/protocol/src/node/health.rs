@@ -51,6 +51,7 @@ impl Node {
             self.health.last_reading = signed;
             let trusted = witness.unchecked_reports(view, epoch);
             let trusted = trusted.unwrap_or_else(|| witness.checked_reports(epoch));
+            self.health.watch.on_used_up(&witness.allowances.used_up());
             let seen = self.health.watch.judge(view, &trusted);
             let report = HealthReport { vitals, votes, signed, keys, list, ..seen };
             let signed = Signed::new(report, roster.scope, witness.identity());

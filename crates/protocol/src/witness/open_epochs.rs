@@ -87,9 +87,7 @@ impl Witness {
             Entry::Occupied(open) => (view.epoch() <= epoch).then(|| open.into_mut()),
             Entry::Vacant(_) if !view.is_present(epoch) => None,
             Entry::Vacant(place) => {
-                let instance = Instance::new(epoch, &view.known.rosters);
-                let owed = self.overtime.owed(&instance.roster);
-                let gathering = Gathering::new(instance).with_overtime_for(owed);
+                let gathering = Gathering::new(Instance::new(epoch, &view.known.rosters));
                 let choosing = Choosing::new(gathering, Arc::clone(&self.identity))?;
                 Some(place.insert(Open::new(choosing, self.exposed)))
             }
@@ -157,14 +155,19 @@ impl Witness {
         work: impl FnOnce(&mut Choosing, Context) -> Result<Vec<(Seat, Step)>, E>,
     ) -> Result<Vec<Effect>, E> {
         let roster = view.known.rosters.at(epoch);
-        let (awaited, generation) = (self.absences.awaited(roster), roster.generation);
+        let (awaited, generation) = (self.allowances.awaited(roster), roster.generation);
         let is_barred = awaited_by(view, epoch).is_some();
-        let Some(open) = self.open(view, epoch) else { return Ok(Vec::new()) };
+        let is_open = self.open(view, epoch).is_some();
+        let Some(open) = self.open.get_mut(&epoch).filter(|_| is_open) else {
+            return Ok(Vec::new());
+        };
         open.choosing.is_barred = is_barred;
         let may_sign = !sits_out(view, epoch)
             && Epochs(view).voting_roster(Span::one(epoch)).is_some()
             && view.may_vote(Slots::Epochs(Span::one(epoch)));
-        let at = Context { now: view.now, may_sign, awaited, hindsight: &|it| view.hindsight(it) };
+        let (now, allowances) = (view.now, &self.allowances);
+        let at =
+            Context { now, may_sign, awaited, allowances, hindsight: &|it| view.hindsight(it) };
         let send = |(witness, step): (Seat, Step)| {
             let to = vec![roster.witnesses[usize::from(witness)].key];
             Effect::to_witnesses(to, ToWitness::Choosing { epoch, generation, step })
@@ -218,7 +221,8 @@ impl Witness {
         let Some(Open { choosing, leftovers, has_proposal, .. }) = open else { return Vec::new() };
         *has_proposal = true;
         if view.is_on_duty(grounded.proposal.epoch) {
-            leftovers.on_proposal(choosing.instance(), view.now.unix_ms, grounded.authors());
+            let held = choosing.gathering.reports().authors();
+            leftovers.on_proposal(choosing.instance(), view.now.unix_ms, grounded.authors(), held);
         }
         let mut effects = self.coordination.on_proposal(view, grounded, choosing.viewers());
         effects.extend(conflicts::save(view, vec![grounded.proposal.clone()]));
@@ -232,8 +236,13 @@ impl Witness {
         for (epoch, open) in std::mem::replace(&mut self.open, still_open) {
             let Open { choosing, leftovers, .. } = open;
             let authors = choosing.gathering.reports().authors();
-            self.absences.note(&choosing.instance().roster, authors, choosing.viewers());
-            self.overtime.note(&choosing.gathering, view.ledger.signed_mm(epoch).is_some());
+            self.allowances.settle(
+                choosing.instance(),
+                authors,
+                choosing.viewers(),
+                &choosing.bill,
+            );
+            effects.extend(self.allowances.save(epoch).map(Effect::Act));
             self.stations_heard = authors.len();
             let is_new_page = epoch.is_multiple_of(Page::EPOCHS);
             self.exposed = if is_new_page { Seats::default() } else { leftovers.exposed };

@@ -33,7 +33,7 @@ fn a1_a_forged_report_counts_for_nothing_and_costs_the_others_in_its_batch_no_ti
         list[usize::from(forger)].1.level_mm += 1;
         assert_eq!(rig.hear(list).closing(), None);
         assert_eq!(rig.choosing.gathering.take_forgers(), [station(forger).key()]);
-        let (now, forged) = (rig.context().now, report_of(0, 1).1);
+        let (now, forged) = (rig.now(), report_of(0, 1).1);
         let next = rig.choosing.gathering.on_report(now, station(7).key(), forged);
         assert_eq!(next, Err(Offence::Forged), "liars waste one batch only");
         assert_eq!(rig.hear(reports([7])).closing(), Some((0, 7)));
@@ -71,7 +71,7 @@ fn a2_a_late_report_draws_the_wait_out_unless_its_station_says_that_it_has_waite
         let mut rig = Rig::awaiting(0..8);
         rig.hear(reports(0..4)).run_to(1000).hear(reports([4]));
         if let Some(word_ms) = word_ms {
-            let now = rig.run_to(word_ms).context().now;
+            let now = rig.run_to(word_ms).now();
             rig.choosing.gathering.on_waited(now, station(4).key());
             rig.step(Choosing::advance);
         }
@@ -126,10 +126,10 @@ fn a2_r3_reports_outlast_a_roster_that_comes_within_their_epoch() {
 
 #[test]
 fn a2_a_member_is_awaited_until_it_is_unheard_in_two_epochs_that_have_a_quorum() {
-    let (mut absences, roster) = (Absences::default(), instance().roster);
+    let (mut allowances, roster) = (Allowances::default(), instance().roster);
     let awaited = [5, 4, 5, 6].map(|heard| {
-        absences.note(&roster, Seats::all(heard), Seats::all(3));
-        let Awaited { stations, witnesses } = absences.awaited(&roster);
+        allowances.settle(&instance(), Seats::all(heard), Seats::all(3), &Default::default());
+        let Awaited { stations, witnesses } = allowances.awaited(&roster);
         (stations.len(), witnesses.len())
     });
     assert_eq!(awaited, [(8, 4), (8, 4), (5, 3), (6, 3)]);

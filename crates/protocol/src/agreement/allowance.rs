@@ -1,0 +1,173 @@
+//! Whose report or view a witness waits for, and for how long (A2, A3).
+//!
+//! A member is *awaited* if it was heard in one of the last two epochs, since a radio stalls for less
+//! than a period. A station is awaited only for as long as it can pay by the [`Tariff`]. It has one
+//! balance for the wait up to the last call, and one for the overtime.
+//!
+//! **Why liars cannot drain an honest station's balance.** A station pays only for the time that its own
+//! report was missing, counted from when the reports proved it to be late.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use basin_reading::{Epoch, Member, NodeKey};
+use serde::{Deserialize, Serialize};
+
+use super::Instance;
+use super::tariff::{Spent, Tariff};
+use crate::machine::{Action, Label, Saved};
+use crate::roster::KnownRoster;
+use crate::seats::{Seat, Seats};
+use crate::statement::{load, put};
+
+const LABEL: &str = "allowances";
+/// A restart forgives what was spent in so many epochs at most.
+const EPOCHS_BETWEEN_SAVES: u64 = 12;
+/// A bit for each of the last two epochs.
+const BOTH_EPOCHS: u8 = 0b11;
+
+/// The members that have been heard lately.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Awaited {
+    pub stations: Seats,
+    pub witnesses: Seats,
+}
+
+/// What one station has spent. A station without an account has full balances.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    wait: Spent,
+    overtime: Spent,
+}
+
+pub type Accounts = BTreeMap<NodeKey, Account>;
+
+/// For how long each station has held up one kind of wait.
+#[derive(Default)]
+pub(super) struct Meter {
+    running: Seats,
+    waited_ms: BTreeMap<Seat, u64>,
+}
+
+impl Meter {
+    /// The wait has lasted so long, and goes on for the `late`.
+    pub fn read(&mut self, late: Seats, waited_ms: impl FnOnce() -> Option<u64>) {
+        let running = std::mem::replace(&mut self.running, late);
+        if let Some(waited_ms) = (!running.is_empty()).then(waited_ms).flatten() {
+            self.waited_ms.extend(running.iter().map(|seat| (seat, waited_ms)));
+        }
+    }
+
+    fn of(&self, seat: Seat) -> u64 {
+        self.waited_ms.get(&seat).copied().unwrap_or(0)
+    }
+}
+
+/// What the stations owe for one epoch.
+#[derive(Default)]
+pub struct Bill {
+    pub(super) wait: Meter,
+    pub(super) overtime: Meter,
+    /// The awaited stations that the witness closed without, unless it had enough without them.
+    pub(super) in_vain: Seats,
+}
+
+/// A witness that has just started awaits all.
+#[derive(Default)]
+pub struct Allowances {
+    /// In which of the last two epochs each member went unheard. The lowest bit is the newer.
+    unheard: BTreeMap<NodeKey, u8>,
+    /// The peers that have sent what no honest node does, since the last epoch closed.
+    offenders: BTreeSet<NodeKey>,
+    accounts: Accounts,
+    saved: Accounts,
+}
+
+impl Allowances {
+    pub fn new(saved: &Saved) -> Self {
+        let accounts: Accounts = load(saved, LABEL).next().unwrap_or_default();
+        Self { saved: accounts.clone(), accounts, ..Self::default() }
+    }
+
+    /// The wait is for honest radios. A station that floods is throttled, so its reports come late.
+    pub fn on_offence(&mut self, peer: NodeKey) {
+        self.offenders.insert(peer);
+    }
+
+    /// Notes whose reports and views came in an epoch, and charges its bill. An epoch in which the witness
+    /// heard no quorum of stations may say more of the witness than of the others, and does not count.
+    pub fn settle(&mut self, instance: &Instance, authors: Seats, viewers: Seats, bill: &Bill) {
+        let (roster, offenders) = (&instance.roster, std::mem::take(&mut self.offenders));
+        if authors.len() < roster.quorum().honest_alone() {
+            return;
+        }
+        let authors =
+            authors.without(offenders.iter().filter_map(|it| roster.station_seat(it)).collect());
+        let unheard = [(&roster.stations, authors), (&roster.witnesses, viewers)].map(|it| {
+            let shifted = |key, seat| self.unheard(key) << 1 | u8::from(!it.1.contains(seat));
+            Vec::from_iter(keys(it.0).map(|(seat, key)| (*key, shifted(key, seat) & BOTH_EPOCHS)))
+        });
+        self.unheard = unheard.into_iter().flatten().filter(|it| it.1 != 0).collect();
+        let accounts = keys(&roster.stations).map(|(seat, key)| {
+            let settle = |tariff: Tariff, spent, meter: &Meter, whole_ms| {
+                let is_in_vain = bill.in_vain.contains(seat);
+                let spent = tariff.charge(spent, meter.of(seat), whole_ms, is_in_vain);
+                if authors.contains(seat) { tariff.earn(spent) } else { spent }
+            };
+            let Account { wait, overtime } = self.account(key);
+            let wait = settle(Tariff::WAIT, wait, &bill.wait, instance.wait_ms());
+            let overtime =
+                settle(Tariff::OVERTIME, overtime, &bill.overtime, instance.overtime_ms());
+            (*key, Account { wait, overtime })
+        });
+        self.accounts = accounts.filter(|it| it.1 != Account::default()).collect();
+    }
+
+    /// The write that is due as this epoch closes. A healthy reach has none.
+    pub fn save(&mut self, epoch: Epoch) -> Option<Action> {
+        (epoch.is_multiple_of(EPOCHS_BETWEEN_SAVES) && self.accounts != self.saved).then(|| {
+            self.saved.clone_from(&self.accounts);
+            put(Label(LABEL.into()), &self.saved)
+        })
+    }
+
+    pub fn awaited(&self, roster: &KnownRoster) -> Awaited {
+        let among = |members| {
+            keys(members).filter(|it| self.unheard(it.1) != BOTH_EPOCHS).map(|it| it.0).collect()
+        };
+        Awaited { stations: among(&roster.stations), witnesses: among(&roster.witnesses) }
+    }
+
+    /// A2: for how long the richest of these stations can pay. `None` if that is until the last call.
+    pub(super) fn wait_limit_ms(&self, instance: &Instance, late: Seats) -> Option<u64> {
+        let late = keys(&instance.roster.stations).filter(|it| late.contains(it.0));
+        let least_spent = late.map(|(_, key)| self.account(key).wait).min();
+        least_spent.map_or(Some(0), |it| Tariff::WAIT.limit_ms(it, instance.wait_ms()))
+    }
+
+    /// A3: how much overtime this station can pay for. One that went unheard lately may well be dead.
+    pub(super) fn overtime_limit_ms(&self, instance: &Instance, seat: Seat) -> u64 {
+        let (key, whole_ms) = (instance.roster.station_key(seat), instance.overtime_ms());
+        key.filter(|it| self.unheard(it) == 0).map_or(0, |it| {
+            Tariff::OVERTIME.limit_ms(self.account(&it).overtime, whole_ms).unwrap_or(whole_ms)
+        })
+    }
+
+    /// The stations that have used up their allowance, for the operator to see.
+    pub fn used_up(&self) -> Vec<NodeKey> {
+        let used_up = self.accounts.iter().filter(|(_, it)| Tariff::WAIT.is_empty(it.wait));
+        used_up.map(|(key, _)| *key).collect()
+    }
+
+    fn account(&self, station: &NodeKey) -> Account {
+        self.accounts.get(station).copied().unwrap_or_default()
+    }
+
+    fn unheard(&self, member: &NodeKey) -> u8 {
+        self.unheard.get(member).copied().unwrap_or(0)
+    }
+}
+
+fn keys(members: &[Arc<Member>]) -> impl Iterator<Item = (Seat, &NodeKey)> {
+    (0..).zip(members.iter().map(|it| &it.key))
+}

@@ -1,0 +1,128 @@
+//! What a station pays for being late, and for how long it is then awaited.
+
+use super::*;
+use crate::fixture::PERIOD_MS;
+use crate::machine::{Action, Saved};
+
+const LAST_CALL_MS: u64 = PERIOD_MS * 3 / 8;
+
+impl Rig {
+    /// Closes the epoch, and begins it anew with the balances that are left.
+    fn settle(&mut self) {
+        let Self { choosing, mut allowances, awaited, .. } =
+            std::mem::replace(self, Self::awaiting(0..0));
+        let authors = choosing.gathering.reports().authors();
+        allowances.settle(&instance(), authors, Seats::all(4), &choosing.bill);
+        (self.allowances, self.awaited) = (allowances, awaited);
+    }
+
+    /// An epoch in which five stations are timely and these are so late. Returns when the witness closed.
+    fn with_late(&mut self, late: Range<Seat>, late_ms: u64) -> u64 {
+        self.hear(reports((0..8).filter(|it| !late.contains(it))));
+        let closing = self.run_to(late_ms).hear(reports(late)).run_to(PERIOD_MS).closing();
+        self.settle();
+        closing.unwrap().0
+    }
+
+    /// An epoch in which the others' views have stations 0 to 4, which are `step_mm` apart. The rest come
+    /// so late. Returns when the witness bid.
+    fn in_a_flood(&mut self, step_mm: i32, late_ms: u64) -> u64 {
+        let list = |seats: Range<Seat>| {
+            Vec::from_iter(seats.map(|it| report_of(it, step_mm * i32::from(it))))
+        };
+        self.hear(list(0..5));
+        (1..4).for_each(|seat| self.receive(seat, view(seat, list(0..5))).unwrap());
+        let bid = self.run_to(late_ms).hear(list(5..8)).run_to(PERIOD_MS).own_bid(1);
+        self.settle();
+        bid.unwrap().0
+    }
+}
+
+#[test]
+fn a2_stations_that_are_always_late_get_a_few_whole_waits_and_then_none() {
+    let mut rig = Rig::awaiting(0..8);
+    let closings = [(); 9].map(|()| rig.with_late(5..8, 2000));
+    assert_eq!(closings[..5], [LAST_CALL_MS; 5]);
+    assert_eq!(closings[6..], [DELTA_MS; 3]);
+    assert_eq!(rig.allowances.used_up().len(), 3);
+    assert_eq!(rig.with_late(0..2, 2000), LAST_CALL_MS, "the timely stations have paid");
+}
+
+#[test]
+fn a2_a_station_earns_a_whole_wait_in_38_epochs_and_a_short_one_much_sooner() {
+    let closings = [10, 42].map(|timely_epochs| {
+        let mut rig = Rig::awaiting(0..8);
+        (0..9).for_each(|_| _ = rig.with_late(5..8, 2000));
+        (0..timely_epochs).for_each(|_| _ = rig.with_late(0..0, 0));
+        assert_eq!(rig.allowances.used_up(), []);
+        rig.with_late(5..8, 2000)
+    });
+    assert!((LAST_CALL_MS / 3..LAST_CALL_MS / 2).contains(&closings[0]), "{closings:?}");
+    assert_eq!(closings[1], LAST_CALL_MS);
+}
+
+#[test]
+fn a2_nothing_is_spent_on_a_report_that_is_a_little_late_or_is_not_needed() {
+    let mut rig = Rig::awaiting(0..8);
+    for _ in 0..20 {
+        assert_eq!(rig.with_late(5..8, 2 * DELTA_MS), 2 * DELTA_MS);
+        assert_eq!(rig.with_late(7..8, 2000), 0);
+        assert!(rig.allowances.save(0).is_none());
+    }
+}
+
+#[test]
+fn a2_a_fast_clock_neither_charges_a_timely_station_nor_shortens_what_a_late_one_has_paid_for() {
+    let waits_ms = [0, 2000].map(|clock_ahead_ms| {
+        let mut rig = Rig::awaiting(0..8);
+        for _ in 0..5 {
+            rig.with_late(5..8, 2000);
+        }
+        rig.clock_ahead_ms = clock_ahead_ms;
+        rig.with_late(5..8, 2000)
+    });
+    assert!(waits_ms[0] > 1000 && waits_ms[1] == waits_ms[0] - HOP_MS, "{waits_ms:?}");
+    let mut rig = Rig { clock_ahead_ms: 2000, ..Rig::awaiting(0..8) };
+    rig.with_late(5..8, HOP_MS - 1);
+    assert!(rig.allowances.save(0).is_none());
+}
+
+#[test]
+fn a2_a_restart_does_not_fill_the_balances() {
+    let mut rig = Rig::awaiting(0..8);
+    (0..9).for_each(|_| _ = rig.with_late(5..8, 2000));
+    let Some(Action::Put(label, bytes)) = rig.allowances.save(0) else { panic!("it is not saved") };
+    let saved = Saved::from_iter([(label, bytes)]);
+    assert!(crate::saved::check(&saved).is_ok());
+    rig.allowances = Allowances::new(&saved);
+    assert_eq!(rig.with_late(5..8, 2000), DELTA_MS);
+}
+
+#[test]
+fn a3_a_level_in_doubt_is_held_back_for_stations_that_have_no_allowance_left() {
+    let mut rig = Rig::awaiting(0..8);
+    (0..9).for_each(|_| _ = rig.with_late(5..8, 2000));
+    assert!(rig.in_a_flood(10, 3000) < 2 * DELTA_MS);
+    assert_eq!(rig.in_a_flood(120, 3000), 3000);
+}
+
+#[test]
+fn a3_stations_get_two_whole_overtimes_and_then_only_enough_for_a_stall() {
+    let (mut rig, ends_ms) = (Rig::awaiting(0..8), instance().overtime_ends_ms() - TICK_MS);
+    let bids_ms = [(); 5].map(|()| rig.in_a_flood(120, PERIOD_MS - 1));
+    assert_eq!(bids_ms[..2], [ends_ms; 2]);
+    let is_short = |ms: &u64| (LAST_CALL_MS + 2 * DELTA_MS..PERIOD_MS / 2).contains(ms);
+    assert!(bids_ms[2..].iter().all(is_short), "{bids_ms:?}");
+}
+
+#[test]
+fn a3_no_overtime_is_given_to_stations_too_few_to_move_the_level() {
+    let bids_ms = [6, 8].map(|awaited| {
+        let mut rig = Rig::awaiting(0..awaited);
+        let list = Vec::from_iter((0..).zip([0, 10, 20, 170, 180]).map(|it| report_of(it.0, it.1)));
+        rig.hear(list.clone());
+        (1..4).for_each(|seat| rig.receive(seat, view(seat, list.clone())).unwrap());
+        rig.run_to(PERIOD_MS).own_bid(1).unwrap().0
+    });
+    assert!(bids_ms[0] < 2 * DELTA_MS && bids_ms[1] > LAST_CALL_MS, "{bids_ms:?}");
+}
