@@ -109,7 +109,7 @@ def _add_faults(add) -> None:
         choices=("leader", "any"),
         help="mid-run: an epoch's first coordinator, or a station",
     )
-    add("--rebooting", type=int, default=0, help="stations that are down one epoch in three")
+    add("--rebooting", type=int, default=0, help="stations that are up for one epoch in three")
     add("--restart-epochs", type=int, help="restart the next witness once in so many epochs")
     # Gains the price of a swap, and tells the judge of it, which otherwise counted 303 wrong
     # answers (journal/first-design-performance.md). Off, since its bytes would hide an epoch's.

@@ -207,10 +207,10 @@ class Bench:
             outgoing = run.cluster.stations(reach.reach)[-1].name
             yield middle_ms, lambda: self._swap(run, outgoing, incoming)
         honest = [it.name for it in run.cluster.stations(reach.reach) if not it.liar]
-        if names := [*filter(self._is_alive, honest)][: self._options.rebooting]:
-            for epoch in epochs[:-3:3]:
+        for turn, name in enumerate([*filter(self._is_alive, honest)][: self._options.rebooting]):
+            for epoch in epochs[turn % 3 : -3 : 3]:
                 at_ms = reach.tick_ms(epoch) - reach.period_ms / 5
-                yield at_ms, partial(self._restart, *names, down_ms=reach.period_ms)
+                yield at_ms, partial(self._restart, name, 2 * reach.period_ms)
         if self._options.kill:
             yield middle_ms - reach.period_ms / 20, lambda: self._kill_one(run, reach)
 
@@ -225,11 +225,11 @@ class Bench:
             at_ms = reach.tick_ms(epoch) + self._draw.random() * reach.period_ms
             yield at_ms, partial(self._restart, name)
 
-    def _restart(self, *names: str, down_ms: float = 0) -> None:
-        if alive := [*filter(self._is_alive, names)]:
-            with self._faults.killed(alive):
+    def _restart(self, name: str, down_ms: float = 0) -> None:
+        if self._is_alive(name):
+            with self._faults.killed([name]):
                 sleep_until(now_ms() + down_ms)
-            self._restarted.update(alive)
+            self._restarted.add(name)
 
     @staticmethod
     def _follow(steps: list[tuple[float, Callable[[], None]]]) -> None:

@@ -23,15 +23,15 @@ pub(super) struct Conduct {
     waits: BTreeMap<(NodeId, Epoch, i32), Wait>,
     /// What each witness has prevoted in each epoch's round 0.
     prevotes: BTreeMap<(NodeId, Epoch), Digest>,
-    /// The epochs in which an honest witness has ever locked a level.
-    locked: BTreeSet<Epoch>,
+    /// The epochs in which each honest witness has ever locked a level.
+    locked: BTreeSet<(NodeId, Epoch)>,
 }
 
 impl Conduct {
-    pub(super) fn note_saved(&mut self, label: &Label, value: &[u8]) {
+    pub(super) fn note_saved(&mut self, id: NodeId, label: &Label, value: &[u8]) {
         if label.0.strip_prefix(LOCK_PREFIX).is_some_and(|it| it.starts_with(Verdict::LINE)) {
             let lock: Lock<Verdict> = decode(value).expect("an honest witness saves whole locks");
-            self.locked.extend(lock.value.level_mm().map(|_| lock.span.first));
+            self.locked.extend(lock.value.level_mm().map(|_| (id, lock.span.first)));
         }
     }
 }
@@ -160,8 +160,8 @@ impl World {
         voters.values().filter(|it| **it >= roster.witness_quorum().settling()).count()
     }
 
-    pub(super) fn was_a_level_locked(&self, epoch: Epoch) -> bool {
-        self.wiretap.conduct.locked.contains(&epoch)
+    pub(super) fn has_locked_a_level(&self, witness: NodeId, epoch: Epoch) -> bool {
+        self.wiretap.conduct.locked.contains(&(witness, epoch))
     }
 
     /// A5. A witness whose clock is wrong by a period counts as lying, since it cannot know its epoch.

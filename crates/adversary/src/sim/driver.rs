@@ -205,7 +205,7 @@ impl World {
                 assert!(kind.is_some(), "saved::KINDS does not list {label:?}");
                 self.history.loot.note_saved(&label, &value, node.honest);
                 if node.honest {
-                    self.wiretap.conduct.note_saved(&label, &value);
+                    self.wiretap.conduct.note_saved(id, &label, &value);
                 }
                 process.unsynced.push(Write::Put(label.clone(), value.clone()));
                 if node.honest && node.pinned_key.is_none() {

@@ -83,7 +83,7 @@ pub struct Survey {
     /// The last so many witnesses die then too.
     #[arg(long, default_value_t = 0)]
     pub dead_witnesses: usize,
-    /// So many honest stations keep rebooting: each is down for one epoch in three, all at once.
+    /// So many honest stations keep rebooting: they take turns, and each is up for one epoch in three.
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u8).range(..=14))]
     pub rebooting: u8,
     /// Once in so many epochs, at a random moment, the next honest witness restarts.
@@ -273,7 +273,11 @@ impl<'a> Run<'a> {
         let first = usize::from(self.survey.liars + self.survey.dead);
         for id in (first..STATIONS).take(self.survey.rebooting.into()) {
             self.world.run_to_ms(self.tick_ms(epoch + 1) - self.survey.period_ms / 5);
-            if epoch.is_multiple_of(3) { self.world.crash(id) } else { self.world.start(id) }
+            match (epoch + id as u64) % 3 {
+                0 => self.world.start(id),
+                1 => self.world.crash(id),
+                _ => {}
+            }
         }
     }
 

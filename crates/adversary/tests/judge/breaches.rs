@@ -5,10 +5,12 @@ use std::cell::RefCell;
 use basin_adversary::sim::{Fate, Loot, NodeId, Plan, Promise, Role, World};
 use basin_protocol::Action;
 use basin_protocol::consensus::Message::Prevote;
+use basin_protocol::consensus::{LOCK_PREFIX, Value};
 use basin_protocol::machine::Label;
 use basin_protocol::offence::Offence;
 use basin_protocol::signing::Reply;
 use basin_protocol::statement::{Digest, decode, encode};
+use basin_protocol::verdict::Verdict;
 use basin_protocol::wire::{Conflict, Message, ToStation, ToWitness};
 use basin_reading::{NodeKey, Outcome};
 use basin_threshold::rehearsal::make_key;
@@ -98,6 +100,27 @@ fn a2_a_late_report_must_count_while_its_station_can_pay_and_then_to_within_100_
         let found = world.breaches();
         let is_found = found.iter().any(|it| (it.promise, it.epoch) == (Promise::InRange, epoch));
         assert_eq!(is_found, is_breach, "{later} epochs on: {found:?}");
+    }
+}
+
+/// One witness of five lies. An epoch is missed, and its page is then said to list it as undecided.
+#[test]
+fn c4_an_undecided_epoch_is_found_unless_two_honest_witnesses_are_locked() {
+    for (locked, is_breach) in [(1, true), (2, false)] {
+        let mut trial = Trial::new(Plan::of(STATIONS, 5), &[STATIONS + 4]);
+        assert!(trial.world.run_until_signing());
+        let epoch = trial.world.run_epochs(0).start;
+        let lock = encode(&trial.world.forge_permit((&WITNESSES, 0), (epoch, 0), Vec::new()));
+        let label = Label(format!("{LOCK_PREFIX}{}-planted", Verdict::LINE));
+        trial.plant(&WITNESSES[..locked], 1000, move |actions| {
+            actions.push(Action::Put(label.clone(), lock.clone().into()));
+        });
+        let world = &mut trial.world;
+        (0..STATIONS).for_each(|id| world.kill_sensor(id, epoch + 1));
+        assert!(world.run_until(400_000, |it| !it.history.pages.is_empty()));
+        assert_eq!(world.breaches(), []);
+        world.history.pages.values_mut().for_each(|page| page.undecided.extend([epoch]));
+        assert_eq!(world.breaches().iter().any(|it| it.detail.contains("undecided")), is_breach);
     }
 }
 

@@ -242,15 +242,13 @@ impl Case<'_> {
     }
 
     /// K8: only if it has two proposals (C6). Or else it has no reading, and either a quorum of its honest
-    /// witnesses was not to be had, or one that has locked a level cannot swear beside a faulty one.
+    /// witnesses was not to be had, or too few could swear beside a faulty one to free those that have
+    /// locked a level (C4).
     fn needlessly_undecided(&self) -> Option<String> {
         let (world, roster) = (self.world, self.world.roster_at(self.epoch));
         if !world.history.is_undecided(self.epoch) || world.proposals(self.epoch) > 1 {
             return None;
         }
-        let is_faulty = |id: &NodeId| !world.node(*id).honest || self.record.forgetful.contains(id);
-        let is_torn = world.was_a_level_locked(self.epoch)
-            && world.ids_of(&roster.witnesses).iter().any(is_faulty);
         let since = || world.history.epochs.range(self.epoch..).map(|(_, record)| record);
         let mut at_hand = world.honest_among(&roster.witnesses);
         at_hand.retain(|&id| {
@@ -259,7 +257,14 @@ impl Case<'_> {
             !has_left || (since().filter(is_out).count() as u64) < PATIENCE_EPOCHS / 2
         });
         let could_settle = at_hand.len() >= roster.witness_quorum().settling();
-        (could_settle && !is_torn || !self.readings.is_empty())
+        let (seated, quorum) = (world.ids_of(&roster.witnesses), roster.witness_quorum());
+        let is_faulty = |id: &NodeId| !world.node(*id).honest || self.record.forgetful.contains(id);
+        let is_locked = |id: &NodeId| world.has_locked_a_level(*id, self.epoch);
+        let can_free_the_locks = !seated.iter().any(is_faulty)
+            || !seated.iter().any(is_locked)
+            || at_hand.iter().filter(|id| !is_faulty(id) && !is_locked(id)).count()
+                >= quorum.reassuring();
+        (could_settle && can_free_the_locks || !self.readings.is_empty())
             .then(|| "its page lists it as undecided".into())
     }
 
