@@ -1,4 +1,8 @@
 //! Whom a coordinator calls for its next attempt, and when (S2, S7).
+//!
+//! While one honest radio stalls, each known spoiler could cost all other signers an attempt. So an
+//! attempt that needs suspects begins as a *probe*: only they are called, and the rest once they have
+//! answered well. A probe that gets no answer uses no other signer's nonce, so all suspects are tried at once.
 
 use crate::seats::{Seat, Seats};
 
@@ -11,14 +15,12 @@ pub struct Picker {
     delta_ms: u64,
     /// From then on it holds no attempt back to save bytes.
     pub hurry_from_ms: u64,
-    /// Until then it tries suspects ever more slowly.
+    /// Until then it calls suspects before the other signers.
     pub doubts_until_ms: u64,
     attempts: u32,
     last_attempt_ms: u64,
     /// Set while enough are free, but it waits a little longer.
     start_by_ms: Option<u64>,
-    /// Set while only suspects make them enough.
-    put_off_until_ms: Option<u64>,
 }
 
 impl Picker {
@@ -31,8 +33,27 @@ impl Picker {
             attempts: 0,
             last_attempt_ms: 0,
             start_by_ms: None,
-            put_off_until_ms: None,
         }
+    }
+
+    /// For a reading with this deadline, by a coordinator that begins now. One that is on duty must get
+    /// past all `liars` in time (A8).
+    pub fn with_deadline(
+        mut self,
+        (now_ms, deadline_ms): (u64, u64),
+        liars: usize,
+        is_on_duty: bool,
+    ) -> Self {
+        // Each liar may yet spoil an attempt, and the signature must then reach the stations.
+        self.hurry_from_ms = deadline_ms.saturating_sub((liars as u64 + 1) * self.delta_ms);
+        // A suspect's answer costs a round trip. If the signing begins later than in any timely
+        // epoch, as after the overtime, there is no time for every liar anyway.
+        let can_outlast_the_liars = is_on_duty && now_ms <= self.hurry_from_ms + self.delta_ms;
+        self.doubts_until_ms = match can_outlast_the_liars {
+            true => self.hurry_from_ms.saturating_sub(self.delta_ms),
+            false => u64::MAX,
+        };
+        self
     }
 
     /// The `free` signers with the best records, if it is time for an attempt. The `awaited` ones may
@@ -43,7 +64,6 @@ impl Picker {
         (free, awaited): (Seats, Seats),
         record_of: impl Fn(Seat) -> u8,
     ) -> Option<Seats> {
-        self.put_off_until_ms = None;
         if free.len() < self.needed {
             self.start_by_ms = None;
             return None;
@@ -52,10 +72,6 @@ impl Picker {
         picked.sort_unstable();
         picked.truncate(self.needed);
         let (worst, _) = *picked.last()?;
-        let is_far_better = |seat: &Seat| worst.saturating_sub(record_of(*seat)) >= SUSPECT_MARGIN;
-        if free.with(awaited).iter().filter(is_far_better).count() >= self.needed {
-            self.put_off_until_ms = self.next_try_of_a_suspect_ms().filter(|it| now_ms < *it);
-        }
         let soon_ms = now_ms + self.delta_ms / 3;
         // Liars may answer first, so it waits a moment for a better record.
         let may_do_better = awaited.iter().any(|seat| record_of(seat) < worst);
@@ -68,27 +84,46 @@ impl Picker {
             _ => may_do_better.then(|| soon_ms.min(self.last_attempt_ms + self.delta_ms)),
         };
         let waits = until_ms.is_some_and(|it| now_ms < *self.start_by_ms.get_or_insert(it));
-        let is_due = !waits && self.put_off_until_ms.is_none();
-        is_due.then(|| picked.into_iter().map(|(_, seat)| seat).collect())
+        (!waits).then(|| picked.into_iter().map(|(_, seat)| seat).collect())
     }
 
-    /// While an honest radio stalls, each known spoiler would cost all other signers an attempt. But a
-    /// suspect may have mended its ways, so one is tried 2Δ after the first attempt, and that wait doubles.
-    fn next_try_of_a_suspect_ms(&self) -> Option<u64> {
-        let wait_ms = self.delta_ms << self.attempts.min(8);
-        (self.attempts > 0).then(|| self.doubts_until_ms.min(self.last_attempt_ms + wait_ms))
+    /// Those of the `picked` signers who must answer before the rest are called. `candidates` are the
+    /// free and the awaited ones. The first attempt is never a probe, since it nearly always finishes.
+    pub fn suspects(
+        &self,
+        now_ms: u64,
+        (picked, candidates): (Seats, Seats),
+        record_of: impl Fn(Seat) -> u8,
+    ) -> Seats {
+        if self.attempts == 0 || now_ms >= self.doubts_until_ms {
+            return Seats::default();
+        }
+        let mut records = Vec::from_iter(candidates.iter().map(&record_of));
+        let (_, &mut enough, _) = records.select_nth_unstable(self.needed - 1);
+        picked.iter().filter(|it| record_of(*it).saturating_sub(enough) >= SUSPECT_MARGIN).collect()
+    }
+
+    /// Notes that a probe has begun, and returns how many attempts came before it. The next need not wait.
+    pub fn on_probe(&mut self) -> u32 {
+        let earlier = self.attempts;
+        self.attempts = earlier.wrapping_add(1);
+        earlier
+    }
+
+    /// The rest of a probe's signers are called. There is no further probe, or each liar with a clean
+    /// record could cost two round trips.
+    pub fn on_probe_answered(&mut self, now_ms: u64) {
+        (self.last_attempt_ms, self.start_by_ms, self.doubts_until_ms) = (now_ms, None, 0);
     }
 
     /// Notes that an attempt has begun, and returns how many came before it.
     pub fn on_attempt(&mut self, now_ms: u64) -> u32 {
-        let earlier = self.attempts;
-        self.attempts = earlier.wrapping_add(1);
         (self.last_attempt_ms, self.start_by_ms) = (now_ms, None);
-        earlier
+        self.on_probe()
     }
 
     pub fn wake_at_ms(&self) -> Option<u64> {
-        self.start_by_ms.max(self.put_off_until_ms)
+        self.start_by_ms
     }
 }
 

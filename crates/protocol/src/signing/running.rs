@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use basin_threshold::{Error, NonceName, Session, SignatureShare};
+use basin_threshold::{Error, NonceName, Request, Session, SignatureShare};
 
+use super::Attempt;
 use crate::seats::{Seat, Seats};
 
 pub struct Running {
@@ -11,6 +12,9 @@ pub struct Running {
     pub began_ms: u64,
     /// The signers, each with the nonce that is in the sum.
     pub nonces: BTreeMap<Seat, NonceName>,
+    /// In a probe, the signers who are called only when the suspects have answered.
+    pub uncalled: Seats,
+    request: Request,
     session: Session,
     shares: BTreeMap<Seat, SignatureShare>,
     /// As a rule only the sum of all is checked. These must be before their signers are called again.
@@ -22,14 +26,28 @@ impl Running {
         number: u32,
         began_ms: u64,
         nonces: BTreeMap<Seat, NonceName>,
-        session: Session,
+        (session, request): (Session, Request),
     ) -> Self {
-        let (shares, unexamined) = Default::default();
-        Self { number, began_ms, nonces, session, shares, unexamined }
+        let (uncalled, shares, unexamined) = Default::default();
+        Self { number, began_ms, nonces, uncalled, request, session, shares, unexamined }
+    }
+
+    pub fn signers(&self) -> Seats {
+        self.nonces.keys().copied().collect()
+    }
+
+    /// This signer's copy of the request.
+    pub fn copy_for(&self, seat: Seat) -> Attempt {
+        Attempt { number: self.number, request: self.request, nonce: self.nonces[&seat] }
     }
 
     pub fn awaits(&self, seat: Seat) -> bool {
-        self.nonces.contains_key(&seat) && !self.shares.contains_key(&seat)
+        let is_called = self.nonces.contains_key(&seat) && !self.uncalled.contains(seat);
+        is_called && !self.shares.contains_key(&seat)
+    }
+
+    pub fn is_an_answered_probe(&self) -> bool {
+        !self.uncalled.is_empty() && self.uncalled.len() + self.shares.len() == self.nonces.len()
     }
 
     /// Takes a share that it awaits, and returns whether it now has all.

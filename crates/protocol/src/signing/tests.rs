@@ -17,6 +17,7 @@ use crate::offence::Offence;
 
 const COORDINATOR: NodeKey = NodeKey([9; 32]);
 const TOPIC: Topic = Topic::Reading(7);
+const STALL_MS: u64 = 1000;
 
 fn subject(text: &str) -> Subject {
     Subject { topic: TOPIC, text: text.into() }
@@ -28,6 +29,8 @@ struct Reach {
     signers: Vec<Signer>,
     entropy: Entropy,
     memory: Memory,
+    /// Its answers take a second.
+    stalled: Option<u8>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -41,9 +44,12 @@ enum Lie {
     OffTheCurve,
 }
 
+#[derive(Default)]
 struct Signing {
     took_ms: u64,
     attempts: usize,
+    /// How many shares each seat was asked for.
+    calls: [usize; 8],
     culprits: Vec<NodeKey>,
 }
 
@@ -56,7 +62,8 @@ impl Reach {
         let mut rng = ChaCha20Rng::seed_from_u64(1);
         let (sharing, shares) = make_key(threshold, stations, &mut rng).unwrap();
         let signers = (0..stations).map(|_| Signer::default()).collect();
-        Self { sharing, shares, signers, entropy: Box::new(rng), memory: Memory::default() }
+        let (memory, stalled) = Default::default();
+        Self { sharing, shares, signers, entropy: Box::new(rng), memory, stalled }
     }
 
     fn answer(&mut self, seat: usize, text: &str, call: &Call) -> Result<Option<Reply>, Offence> {
@@ -99,8 +106,7 @@ impl Reach {
             }
             coordinator.receive(0, station(seat).key(), offer, &mut self.memory);
         }
-        let (mut replies, mut signing) =
-            (Vec::new(), Signing { took_ms: 0, attempts: 0, culprits: Vec::new() });
+        let (mut replies, mut signing) = (Vec::new(), Signing::default());
         let mut numbers = BTreeSet::new();
         for now_ms in 0..PERIOD_MS {
             let mut out = coordinator.wake(now_ms, &mut self.memory);
@@ -124,6 +130,7 @@ impl Reach {
                         let seats: Vec<_> =
                             to.iter().filter_map(|key| roster.station_seat(key)).collect();
                         for &seat in &seats {
+                            signing.calls[usize::from(seat)] += usize::from(first.is_some());
                             let spoils = seat < 3 && Some(seat) == first;
                             let text =
                                 if spoils && lie == Lie::Corrupt { "another" } else { "level" };
@@ -131,6 +138,8 @@ impl Reach {
                             if !spoils || lie != Lie::Withhold {
                                 let dawdles = spoils && lie == Lie::Dawdle;
                                 let wait_ms = if dawdles { 5 * DELTA_MS } else { 50 };
+                                let stalls = self.stalled == Some(seat);
+                                let wait_ms = if stalls { STALL_MS } else { wait_ms };
                                 replies.push((now_ms + wait_ms + u64::from(seat), seat, reply));
                             }
                         }
@@ -245,25 +254,44 @@ fn s2_liars_with_better_records_than_the_honest_cannot_make_each_attempt_wait_lo
     assert!(reach.sign(Lie::Withhold, 1, 0).took_ms < 5 * (60 + DELTA_MS / 3));
 }
 
+/// Seats 0 to 2 have heavy strikes, and seat 7 stalls for a second in the first attempt.
+fn sign_beside_suspects(lie: Lie) -> Signing {
+    let mut reach = Reach { stalled: Some(7), ..Reach::new() };
+    reach.memory.strikes = (0..3).map(|seat| (station(seat).key(), 16)).collect();
+    reach.sign(lie, 1, 0)
+}
+
 #[test]
-fn s2_suspects_are_tried_ever_more_slowly_until_the_deadline_needs_them() {
-    let attempts_ms = |suspects_record| {
-        let mut picker = Picker::new(5, DELTA_MS);
-        picker.doubts_until_ms = 10 * DELTA_MS;
-        picker.on_attempt(0);
-        let record_of = |seat| if seat < 5 { 0 } else { suspects_record };
-        let begins = |now_ms: &u64| {
-            let picked = picker.pick(*now_ms, ((1..8).collect(), (0..1).collect()), record_of);
-            picked.map(|_| picker.on_attempt(*now_ms)).is_some()
-        };
-        Vec::from_iter((1..).filter(begins).take(4))
+fn s2_suspects_who_spoil_cost_the_other_signers_no_call() {
+    for lie in [Lie::Withhold, Lie::Corrupt] {
+        let signing = sign_beside_suspects(lie);
+        assert_eq!(signing.calls[3..], [1; 5]);
+        assert_eq!(signing.took_ms, STALL_MS + 7);
+        assert_eq!(signing.culprits.len(), if lie == Lie::Corrupt { 3 } else { 0 });
+    }
+}
+
+#[test]
+fn s2_a_suspect_that_answers_well_stands_in_for_a_stalled_radio_at_once() {
+    let signing = sign_beside_suspects(Lie::None);
+    assert_eq!(signing.calls, [1, 1, 1, 2, 2, 2, 2, 1]);
+    assert!(signing.took_ms < 3 * 60 + DELTA_MS / 3, "{}", signing.took_ms);
+}
+
+/// The slowest timely epoch has an attempt for each liar, and no round trip to spare.
+#[test]
+fn s2_no_probe_takes_time_that_the_liars_attempts_may_need() {
+    let probes = |began_ms, is_on_duty, now_ms| {
+        let mut picker = Picker::new(16, DELTA_MS).with_deadline((began_ms, 5000), 14, is_on_duty);
+        let (seats, record_of) = (((1..17).collect(), Seats::all(30)), |it| 16 * (it / 16));
+        assert!(picker.suspects(now_ms, seats, record_of).is_empty(), "in the first attempt");
+        picker.on_attempt(began_ms);
+        picker.suspects(now_ms, seats, record_of) == Seats::from_iter([16])
     };
-    let pace_ms = DELTA_MS / 3 + 1;
-    assert_eq!(attempts_ms(15), [1, 2, 3, 4].map(|it| it * pace_ms));
-    assert_eq!(
-        attempts_ms(16),
-        [2 * DELTA_MS, 6 * DELTA_MS, 10 * DELTA_MS, 10 * DELTA_MS + pace_ms]
-    );
+    let last_ms = 5000 - 16 * DELTA_MS;
+    assert!(probes(2000, true, last_ms - 1) && !probes(2000, true, last_ms));
+    assert!(!probes(last_ms + 2 * DELTA_MS, true, 4000));
+    assert!(probes(2000, false, 4000) && probes(3950, true, 4200));
 }
 
 /// Each spoiler has a better record than the next, and so is always worth waiting for.
