@@ -10,7 +10,7 @@ use std::time::Duration;
 use basin_reading::{Batch, Challenge, ChallengeAnswer, Nonce, Signers};
 use rand_core::{OsRng, RngCore};
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::{Archive, lock};
 
@@ -35,6 +35,7 @@ struct Waiting {
 pub(crate) struct Challenges {
     waiting: Mutex<Waiting>,
     changed: Notify,
+    emptied: Notify,
     nonce: watch::Sender<Option<Nonce>>,
 }
 
@@ -47,6 +48,7 @@ impl Drop for Place<'_> {
         waiting.clients.remove(&self.1);
         if waiting.clients.is_empty() {
             self.0.changed.notify_one();
+            self.0.emptied.notify_waiters();
         }
     }
 }
@@ -107,14 +109,23 @@ impl Archive {
     /// Never returns. It sleeps while no client comes or goes.
     pub async fn pool_challenges(&self, by: Signers, tell_owner: impl Fn(Option<Nonce>)) {
         let challenges = self.challenges(by);
-        loop {
-            challenges.changed.notified().await;
-            let nonce = challenges.new_nonce();
+        let tell = |nonce| {
             if challenges.nonce.send_replace(nonce) != nonce {
                 tell_owner(nonce);
             }
+        };
+        loop {
+            challenges.changed.notified().await;
+            let (emptied, nonce) = (challenges.emptied.notified(), challenges.new_nonce());
+            tell(nonce);
             if nonce.is_some() {
-                sleep(Duration::from_millis(self.schedule().period_ms) / NONCES_PER_PERIOD).await;
+                let pause = Duration::from_millis(self.schedule().period_ms) / NONCES_PER_PERIOD;
+                let next_at = Instant::now() + pause;
+                // A nonce that is left standing would make the next witness spend an answer on it.
+                if timeout_at(next_at, emptied).await.is_ok() {
+                    tell(None);
+                }
+                sleep_until(next_at).await;
             }
         }
     }

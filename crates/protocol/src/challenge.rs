@@ -1,13 +1,13 @@
 //! The reach answers its clients' challenges (P5).
 //!
-//! Each server keeps every witness told of one nonce that stands for all its waiting clients. The witness whose
-//! turn it is pools those, once an epoch, and has the pool signed. A station adds the epoch by its own clock and
-//! its own roster, so a lying witness can only waste its own turn.
+//! Each server keeps every witness told of one nonce that stands for all its waiting clients. In each epoch, so many
+//! witnesses have a turn that one of them is honest. Each pools the nonces that still wait, and has the pool signed.
+//! A station adds the epoch by its own clock and its own roster, so a lying witness can only waste its own turn.
 //!
 //! Anybody can ask, so the group key's answers are rationed. Each witness keeps its own [`Ration`], which no other
 //! can spend. Every waiting nonce is in every pool, so a stranger's challenge never takes a dam's place.
 
-use basin_reading::{Challenge, ChallengeAnswer, Epoch, Nonce, Signature, Signers};
+use basin_reading::{Challenge, ChallengeAnswer, Epoch, Nonce, Signature, Signers, WitnessQuorum};
 use serde::{Deserialize, Serialize};
 
 use crate::roster::Rosters;
@@ -33,6 +33,11 @@ pub enum Message {
 pub fn own(rosters: &Rosters, open: Epoch, (nonce, epoch): (Nonce, Epoch)) -> Option<Challenge> {
     let roster = rosters.at(epoch).scope.0;
     (open.checked_sub(epoch)? <= 1).then_some(Challenge { nonce, epoch, roster })
+}
+
+/// How many witnesses come before this one in the epoch. `None` if it has no turn. `leads` says whether it leads an epoch.
+pub fn rank(quorum: WitnessQuorum, epoch: Epoch, leads: impl Fn(Epoch) -> bool) -> Option<u64> {
+    (0..quorum.one_honest() as u64).find(|later| leads(epoch + later))
 }
 
 /// One witness's token bucket. The witnesses earn in turn, so under a flood their answers are evenly spaced.

@@ -46,6 +46,39 @@ fn p5_the_key_answers_in_a_reach_that_misses_its_epochs() {
 }
 
 #[test]
+fn p5_the_answer_comes_in_the_same_epoch_whichever_two_witnesses_are_dead() {
+    let mut world = World::signing(Plan::of(7, 5));
+    world.founding_witnesses()[..2].iter().for_each(|id| world.crash(*id));
+    let schedule = world.charter.schedule;
+    for by in [Signers::BOTH; 5].concat() {
+        let epoch = world.epoch() + 1;
+        world.run_to_ms(schedule.tick_ms(epoch));
+        world.node_mut(0).challenge_answers.clear();
+        assert!(ask(&mut world, 0, by, 1).is_some(), "{by:?} in {epoch}");
+        // A dam's first bracket takes the last tenth of the period.
+        let took_ms = world.now_ms() - schedule.tick_ms(epoch);
+        assert!(by == Signers::Key || took_ms < schedule.period_ms * 7 / 10, "{took_ms}");
+    }
+}
+
+#[test]
+fn p5_a_second_dam_is_answered_in_the_same_epoch_and_each_answer_is_signed_once() {
+    let mut world = World::signing(Plan::of(5, 5));
+    let (epoch, schedule) = (world.epoch() + 1, world.charter.schedule);
+    world.run_to_ms(schedule.tick_ms(epoch));
+    let answers = world.tap(|_, message| {
+        matches!(message, Message::Challenge(challenge::Message::Answer(..))).then_some(())
+    });
+    for server in [0, 1] {
+        assert!(ask(&mut world, server, Signers::Key, 1).is_some());
+        world.run_for_ms(2 * world.delta_ms());
+    }
+    assert_eq!(world.epoch(), epoch);
+    world.run_epochs(2);
+    assert_eq!(answers.take().len(), 2);
+}
+
+#[test]
 fn p5_stations_that_are_too_few_to_sign_answer_by_their_own_keys() {
     let mut world = World::signing(Plan::of(8, 4));
     (4..8).for_each(|id| world.crash(id));

@@ -1,7 +1,8 @@
 //! Carrying a server's challenge to the witnesses, and a witness's turn at having the pool signed (P5).
 //!
-//! It never delays a reading. A turn begins after the epoch's reading, or after half the period in a reach that has
-//! none. Its messages go on the bulk lane, and it keeps a record of the signers apart from that for readings.
+//! It never delays a reading. The turns begin after the epoch's reading, or some way into the period in a reach that
+//! has none. Their messages go on the bulk lane, and a witness keeps a record of the signers apart from that for
+//! readings.
 
 use std::collections::BTreeMap;
 
@@ -49,6 +50,8 @@ struct Waiting {
     nonces: BTreeMap<NodeKey, (Nonce, Epoch)>,
     /// The last epoch in which this witness has had its turn.
     served: Option<Epoch>,
+    /// Since when some server has waited, while the epoch had room for an answer.
+    since_ms: Option<u64>,
 }
 
 #[derive(Default)]
@@ -75,15 +78,32 @@ impl Challenges {
         let (epoch, waiting) = (view.epoch(), &mut self.waiting[by as usize]);
         let roster = view.known.rosters.at(epoch);
         let is_own = |turn| roster.leader(turn) == view.known.me;
-        let halfway_ms = roster.schedule.tick_ms(epoch) + roster.schedule.period_ms / 2;
-        let has_room = view.ledger.signed_mm(epoch).is_some() || halfway_ms <= view.now.unix_ms;
+        let (now_ms, period_ms) = (view.now.unix_ms, roster.schedule.period_ms);
+        // Plain signatures cost a late reading little, and a bracket needs them before the deadline.
+        // The key takes longer, and a witness that steps in too soon wastes its ration.
+        let (reserved_ms, turn_ms) = match by {
+            Signers::Stations => (period_ms / 4, period_ms / 8),
+            Signers::Key => (period_ms / 2, period_ms / 5),
+        };
+        let has_room = view.ledger.signed_mm(epoch).is_some()
+            || roster.schedule.tick_ms(epoch) + reserved_ms <= now_ms;
         waiting.nonces.retain(|_, (_, came_in)| epoch < *came_in + KEPT_EPOCHS);
-        let is_due = !waiting.nonces.is_empty() && has_room && is_own(epoch);
-        if !is_due
+        let is_awaited = has_room && !waiting.nonces.is_empty();
+        waiting.since_ms = is_awaited.then(|| waiting.since_ms.unwrap_or(now_ms).min(now_ms));
+        let rank = challenge::rank(roster.witness_quorum(), epoch, is_own)?;
+        if now_ms < waiting.since_ms? + rank * turn_ms
             || waiting.served.replace(epoch) == Some(epoch)
-            || (by == Signers::Key && !self.ration.spend(epoch, is_own))
         {
             return None;
+        }
+        if by == Signers::Key {
+            if self.signing.take_if(|_| !self.is_attempted).is_some() {
+                self.ration.refund();
+            }
+            // Liars can hold the last epoch's signing up into this one, and it has been paid for.
+            if self.signing.is_some() || !self.ration.spend(epoch, is_own) {
+                return None;
+            }
         }
         let askers = std::mem::take(&mut waiting.nonces).into_iter();
         let askers = Vec::from_iter(askers.map(|(asker, (nonce, _))| (asker, nonce)));
