@@ -48,6 +48,9 @@ pub struct Present {
 }
 
 impl Present {
+    /// The `unvoted_from` of a witness that has restarted, and has not heard a quorum since. Its answer confirms nothing.
+    pub const NOT_CAUGHT_UP: Epoch = Epoch::MAX;
+
     /// The text that the witness's identity signs.
     pub fn message(&self, reach: ReachId, nonce: Nonce) -> String {
         let Self { clock_ms, unvoted_from, generation } = self;

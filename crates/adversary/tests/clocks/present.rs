@@ -1,6 +1,6 @@
 //! What the witnesses answer when a server asks them about the present (P1).
 
-use basin_adversary::sim::{Disk, NodeId, Plan, Role, World};
+use basin_adversary::sim::{Disk, Loss, NodeId, Plan, Role, World};
 use basin_protocol::wire::{Message, ToWitness};
 use basin_protocol::{consensus, history};
 use basin_reading::{Nonce, Present};
@@ -129,6 +129,32 @@ fn p1_a_witness_that_has_lost_its_disk_answers_only_once_it_has_caught_up() {
     world.heal_network();
     world.run_epochs(6);
     assert!(ask(&mut world, 0).iter().any(|(from, _)| *from == witness));
+}
+
+#[test]
+fn p1_a_witness_that_restarts_among_the_last_three_tells_the_time_and_confirms_nothing() {
+    let mut world = World::signing(Plan::of(5, 5));
+    let witnesses = world.ids(Role::Witness);
+    witnesses[..3].iter().for_each(|id| world.crash(*id));
+    let told = |world: &mut World| {
+        world.run_epochs(4);
+        ask(world, 4).iter().find(|it| it.0 == witnesses[0]).map(|it| it.1.unvoted_from)
+    };
+    world.restart(witnesses[0]);
+    assert_eq!(told(&mut world), Some(Present::NOT_CAUGHT_UP));
+    (0..3).chain([witnesses[0]]).for_each(|id| world.crash(id));
+    world.restart(witnesses[0]);
+    assert_eq!(told(&mut world), None, "the stations that it has heard may all lie");
+    (0..3).for_each(|id| world.restart(id));
+    world.crash(witnesses[0]);
+    world.crash(witnesses[3]);
+    world.restart(witnesses[0]);
+    assert_eq!(told(&mut world), None, "it has heard only one other");
+    world.restart(witnesses[3]);
+    world.restart_after(witnesses[0], Loss::Reinstalled, Disk::default());
+    assert_eq!(told(&mut world), None, "it has lost its mark");
+    world.restart(witnesses[0]);
+    assert_eq!(told(&mut world), None, "a further restart hides that");
 }
 
 #[test]

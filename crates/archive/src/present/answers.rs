@@ -83,8 +83,8 @@ impl Answers {
         }
     }
 
-    /// A witness that names a roster or a recovery which this server lacks confirms nothing. If it lies about that,
-    /// it has only thrown its own answer away.
+    /// A witness that names a roster or a recovery which this server lacks confirms nothing, nor does one that has
+    /// not caught up. If it lies about that, it has only thrown its own answer away.
     fn count(
         &self,
         archive: &Archive,
@@ -93,8 +93,9 @@ impl Answers {
     ) -> Option<Confirmed> {
         let (quorum, schedule) = (roster.witness_quorum(), roster.schedule);
         let given = roster.witnesses.iter().filter_map(|it| self.by_witness.get(&it.key));
-        let mut counted: Vec<Present> =
-            given.map(|it| it.present).filter(|it| it.generation <= newest_generation).collect();
+        let caught_up =
+            given.map(|it| it.present).filter(|it| it.unvoted_from != Present::NOT_CAUGHT_UP);
+        let mut counted = Vec::from_iter(caught_up.filter(|it| it.generation <= newest_generation));
         let open_from = |it: &Present| it.unvoted_from.max(schedule.epoch_at(it.clock_ms));
         counted.sort_by_key(open_from);
         let first_open = open_from(counted.get(quorum.settling() - 1)?);

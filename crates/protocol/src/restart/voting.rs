@@ -6,9 +6,9 @@
 
 use std::sync::Arc;
 
-use basin_reading::{Epoch, Member};
+use basin_reading::{Epoch, Member, Present};
 
-use super::{Recovery, Situation, Standing, Told};
+use super::{Memory, Recovery, Situation, Standing, Told};
 use crate::consensus::Span;
 use crate::roster::KnownRoster;
 
@@ -38,12 +38,27 @@ impl Recovery {
     }
 
     /// The first epoch, `from` or later, from which on the witness remembers every vote that it has cast.
-    /// `None` while it may not vote.
+    /// `None` while it may not vote, unless it is one of the last few witnesses, whose clocks dams need (P1).
     pub fn remembers_from(&self, at: Situation, from: Epoch) -> Option<Epoch> {
         let first = from.max(self.first_own_epoch(at));
-        let has_caught_up = self.has_caught_up(at, at.rosters.last_listing(&at.me)?.0);
-        (has_caught_up && self.knows_enough_of(at, Span { first, last: Epoch::MAX }))
-            .then_some(first)
+        let roster = at.rosters.last_listing(&at.me)?.0;
+        if !self.has_caught_up(at, roster) {
+            return self.has_heard_the_last_few(at, roster).then_some(Present::NOT_CAUGHT_UP);
+        }
+        self.knows_enough_of(at, Span { first, last: Epoch::MAX }).then_some(first)
+    }
+
+    /// Whether it has waited two periods for a quorum, and has heard as many witnesses and stations as a bracket
+    /// takes. One of each is honest, so even a witness that was put back has been shown the rosters.
+    fn has_heard_the_last_few(&self, at: Situation, roster: &KnownRoster) -> bool {
+        let heard = |members| self.greeting.count(members, Told::ThePresent);
+        // One that has lost its mark has its rosters from those few, and would only repeat their word.
+        !self.has_just_lost_its_mark
+            && self.memory(at) != Memory::Lost
+            && at.is_seated(roster)
+            && at.up_ms() >= at.two_periods_ms()
+            && heard(&roster.witnesses) >= roster.witness_quorum().one_honest()
+            && heard(&roster.stations) >= roster.quorum().one_honest()
     }
 
     pub(super) fn has_caught_up(&self, at: Situation, roster: &KnownRoster) -> bool {
