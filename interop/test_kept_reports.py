@@ -9,19 +9,34 @@ import time
 from pathlib import Path
 
 from support.basin import SmallBasin, small_basin
+from support.power import powered
 from support.system import BASIN, get, get_json, wait_for
 
 DAY_FILES = 24
 FILE_BYTES = 720 * 3 * 72
 
 
+def use_a_gauge(basin: SmallBasin) -> Path:
+    """Every station reads the level in this file."""
+    level = basin.directory.with_name("level")
+    level.write_text("1000")
+    command = ["sh", "-c", f"echo $(cat {level}) $(date -u +%FT%TZ)"]
+    settings = "scale_mm = 1.0\noffset_mm = 0\nvalid = [0.0, 9000.0]\nevery_ms = 500\n"
+    basin.use_sensor(f'[sensor]\nkind = "command"\ncommand = {json.dumps(command)}\n{settings}')
+    return level
+
+
+def crests(basin: SmallBasin) -> list[dict[str, str]]:
+    """The relay's reports of 7 m, once it has one of each station."""
+    listed = subprocess.run([BASIN, "reports", basin.directory], capture_output=True)
+    rows = csv.DictReader(io.StringIO(listed.stdout.decode()))
+    high = [it for it in rows if it["level_mm"] == "7000"]
+    return high if len({it["station"] for it in high}) == 3 else []
+
+
 def test_the_crest_of_an_outage_reaches_the_relay_though_the_stations_crash(tmp_path: Path) -> None:
     with small_basin(tmp_path, period_ms=1000) as basin:
-        level = tmp_path / "level"
-        level.write_text("1000")
-        command = ["sh", "-c", f"echo $(cat {level}) $(date -u +%FT%TZ)"]
-        settings = "scale_mm = 1.0\noffset_mm = 0\nvalid = [0.0, 9000.0]\nevery_ms = 500\n"
-        basin.use_sensor(f'[sensor]\nkind = "command"\ncommand = {json.dumps(command)}\n{settings}')
+        level = use_a_gauge(basin)
         basin.up()
         basin.kill("w1")
         # By then no station may report, since nobody bears its clock out.
@@ -35,15 +50,36 @@ def test_the_crest_of_an_outage_reaches_the_relay_though_the_stations_crash(tmp_
             basin.start(station)
         basin.start("w1")
 
-        def crests() -> list[dict[str, str]]:
-            listed = subprocess.run([BASIN, "reports", basin.directory], capture_output=True)
-            rows = csv.DictReader(io.StringIO(listed.stdout.decode()))
-            high = [it for it in rows if it["level_mm"] == "7000"]
-            return high if len({it["station"] for it in high}) == 3 else []
-
-        epoch = wait_for("every station's crest", crests)[0]["epoch"]
+        epoch = wait_for("every station's crest", lambda: crests(basin))[0]["epoch"]
         served = get_json(basin.url(f"/v1/reaches/r01/epochs/{epoch}/reports"))
         assert "level_mm" not in served and served["reports"][0]["level_mm"] == 7000
+
+
+def test_a_crest_outlasts_power_cuts_while_it_is_kept_and_once_it_is_sent(tmp_path: Path) -> None:
+    with small_basin(tmp_path, period_ms=1000) as basin, powered(basin, tmp_path) as power:
+        level, stations = use_a_gauge(basin), ["r01-s01", "r01-s02", "r01-s03"]
+        basin.up()
+        basin.kill("relay1")
+        with power.cut(["w1"]):
+            time.sleep(8)
+            level.write_text("7000")
+            time.sleep(3)
+            level.write_text("1000")
+            with power.cut(stations):
+                pass
+
+        def has_sent_all() -> bool:
+            late = get_json(basin.url("/v1/reaches/r01/reports/late?file=0&skip=0", "w1"))
+            return len({it["station"] for it in late["reports"] if it["level_mm"] == 7000}) == 3
+
+        wait_for("the witness to have every crest", has_sent_all)
+        # The stations forget what it has answered for, so its disk must have the only copy.
+        for station in stations:
+            basin.kill(station)
+        with power.cut(["w1"]):
+            pass
+        basin.start("relay1")
+        wait_for("every station's crest", lambda: crests(basin))
 
 
 def report_files(basin: SmallBasin, name: str) -> list[Path]:

@@ -3,6 +3,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 
 use basin_adversary::sim::{Loss, NodeId, Plan, World};
@@ -116,6 +117,67 @@ fn it_forgets_nothing_until_a_quorum_of_witnesses_have_saved_it() {
 }
 
 #[test]
+fn the_record_reaches_the_last_three_witnesses_though_they_settle_no_epoch() {
+    let mut world = World::signing(Plan::of(6, 5));
+    let (signed, witnesses) = (watch(&mut world), world.founding_witnesses());
+    witnesses[..2].iter().for_each(|id| world.crash(*id));
+    let crest = world.run_epochs(2).end + 25 * MINUTE_EPOCHS;
+    world.set_gauge(STATION, move |epoch| Some(if epoch == crest { 7000 } else { 1000 }));
+    cut_off(&mut world);
+    world.run_epochs(26 * MINUTE_EPOCHS);
+    reconnect(&mut world);
+    world.run_epochs(20);
+    assert_eq!(signed.borrow().late.get(&crest), Some(&7000));
+}
+
+/// Each step of saving, signing, sending and forgetting is cut short once.
+#[test]
+fn a_power_cut_at_any_step_of_sending_loses_no_crest() {
+    let mut world = World::signing(Plan::of(3, 4));
+    let (signed, first) = (watch(&mut world), world.run_epochs(2).end);
+    let schedule = world.charter.schedule;
+    let level_mm = move |epoch: Epoch| 1000 + (epoch * 37 % 101) as i32;
+    world.set_gauge(STATION, move |epoch| Some(level_mm(epoch)));
+    cut_off(&mut world);
+    let end = world.run_epochs(40 * MINUTE_EPOCHS).end;
+    reconnect(&mut world);
+    for step in 0..8 {
+        let mut left = step % 4;
+        world.crash_before(STATION, move |action| {
+            let is_of_the_record =
+                matches!(action, Action::Put(label, _) if label.0.starts_with("reported-hour-"));
+            left -= i32::from(is_of_the_record || left < step % 4);
+            left < 0
+        });
+        world.run_epochs(4);
+        world.restart(STATION);
+    }
+    world.run_epochs(30);
+    let (signed, minute) = (signed.borrow(), |it: &Epoch| LateReports::minute_of(schedule, *it));
+    let outage = Vec::from_iter(first + 2..end - 1);
+    for epochs in outage.chunk_by(|a, b| minute(a) == minute(b)) {
+        let sent = signed.late.iter().filter(|it| minute(it.0) == minute(&epochs[0]));
+        assert!(sent.map(|it| *it.1).max() >= epochs.iter().copied().map(level_mm).max());
+    }
+}
+
+#[test]
+fn stations_that_all_send_their_records_on_slow_radios_delay_no_reading() {
+    let mut world = World::signing(Plan::of(7, 5).uplink(64));
+    let (stations, witnesses) = (Vec::from_iter(0..7), world.founding_witnesses());
+    let signed = watch(&mut world);
+    let calm = world.run_epochs(20);
+    world.partition(&stations, &witnesses);
+    world.run_epochs(200 * MINUTE_EPOCHS);
+    world.mend(&stations, &witnesses);
+    world.run_epochs(6);
+    let sending = world.run_epochs(10);
+    let slowest_ms = |epochs: Range<Epoch>| epochs.map(|it| world.latency_ms(it).unwrap()).max();
+    assert!(sending.clone().all(|it| signed.borrow().late_bytes.contains_key(&it)));
+    assert!(slowest_ms(sending) <= slowest_ms(calm).map(|ms| ms + world.delta_ms()));
+}
+
+#[test]
 fn a_healthy_station_sends_no_record() {
     let mut world = restless_world();
     let signed = watch(&mut world);
@@ -197,4 +259,47 @@ fn a_liar_gets_no_more_stored_than_an_honest_station_could_send() {
     in_turn(&mut world, STATION + 1, &[first + 30]);
     assert_eq!(*stored.borrow(), [first + 1]);
     assert_eq!(world.node(witness).blamed.values().sum::<u64>(), 2);
+}
+
+#[test]
+fn liars_that_send_all_they_may_crowd_out_no_record_and_no_reading() {
+    let mut world = World::signing(Plan::of(7, 5).uplink(256));
+    let (signed, witnesses) = (watch(&mut world), world.founding_witnesses());
+    cut_off(&mut world);
+    let first = world.run_epochs(60 * MINUTE_EPOCHS).start;
+    let stored = Rc::new(RefCell::new(BTreeMap::<_, usize>::new()));
+    let sink = stored.clone();
+    world.crash_before(witnesses[0], move |action| {
+        if let Action::LateReports(reports) = action {
+            *sink.borrow_mut().entry(reports[0].1.station).or_default() += reports.len();
+        }
+        false
+    });
+    reconnect(&mut world);
+    let (mut next, per_message) = (first, LateReports::MAX_REPORTS);
+    for _ in 0..10 {
+        for _ in 0..3 {
+            let epochs =
+                Vec::from_iter((next..).step_by(MINUTE_EPOCHS as usize / 2).take(per_message));
+            next = (next + 2 * MINUTE_EPOCHS).min(world.epoch() - 7 * MINUTE_EPOCHS);
+            for (liar, witness) in
+                (4..7).flat_map(|liar| witnesses.iter().map(move |it| (liar, *it)))
+            {
+                let sign = |epoch: &Epoch| {
+                    (*epoch, Report::new(world.roster(), *epoch, 9999, &world.node(liar).identity))
+                };
+                let late =
+                    LateReports { generation: 0, reports: epochs.iter().map(sign).collect() };
+                world.inject(liar, witness, Message::LateReports(late).encode());
+                world.inject(liar, STATION, Message::LateReportsSaved(world.epoch()).encode());
+            }
+        }
+        let epoch = world.run_epochs(1).start;
+        assert!(
+            world.latency_ms(epoch).is_some_and(|ms| ms < world.charter.schedule.period_ms / 2)
+        );
+    }
+    let count = |id: NodeId| stored.borrow()[&world.node(id).identity.key()];
+    assert!((4..7).all(|liar| count(liar) <= 11 * per_message));
+    assert!(count(STATION) >= 60 && count(STATION) == signed.borrow().late.len());
 }

@@ -114,13 +114,19 @@ impl Record {
     }
 
     /// Due once an epoch while the station is in touch. It may have reported the epochs up to `doubted`
-    /// on a disk that it has lost, so their unsigned entries are dropped.
-    pub fn send(&mut self, view: View, identity: &Identity, doubted: Epoch) -> Vec<Effect> {
+    /// on a disk that it has lost, so their unsigned entries are dropped. It forgets what `enough` witnesses have saved.
+    pub fn send(
+        &mut self,
+        view: View,
+        identity: &Identity,
+        doubted: Epoch,
+        enough: usize,
+    ) -> Vec<Effect> {
         let (rosters, open) = (&view.known.rosters, view.epoch());
         let roster = rosters.at(open);
         let is_saved = |sent: &mut Sent| {
             let savers = roster.witnesses.iter().filter(|it| sent.saved_by.contains(&it.key));
-            savers.count() >= roster.witness_quorum().settling()
+            savers.count() >= enough
         };
         let saved = self.sent.take_if(is_saved).map_or(0, |it| it.last);
         if self.sent.as_ref().is_some_and(|it| open.abs_diff(it.sent_in) < RESEND_EPOCHS) {

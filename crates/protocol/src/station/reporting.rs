@@ -10,7 +10,7 @@ use crate::agreement::{Begun, Instance, Report, Ticked};
 use crate::machine::Action;
 use crate::offence::Offence;
 use crate::statement::Statement;
-use crate::time::{Due, Standing};
+use crate::time::{Due, MAX_LEAD_EPOCHS, Standing};
 use crate::view::{Effect, View};
 use crate::wire::{Message, ToWitness};
 
@@ -104,7 +104,7 @@ impl Station {
         saves.into_iter().map(Effect::Act).collect()
     }
 
-    /// It reads the gauge if it still may not report. It sends only while outcomes bear its clock out (A9).
+    /// It reads the gauge if it still may not report. It sends only while others bear its clock out (A9).
     pub(super) fn keep_the_record(&mut self, view: View) -> Vec<Effect> {
         if self.record_at_ms.take_if(|at_ms| *at_ms <= view.now.unix_ms).is_none() {
             return Vec::new();
@@ -117,10 +117,17 @@ impl Station {
             return Vec::from_iter(is_needed.then_some(sample));
         }
         let newest = view.ledger.newest(0..=Epoch::MAX);
-        match at.is_reminded && newest.is_some_and(|it| it.abs_diff(epoch) <= 1) {
-            true => self.record.send(view, &self.identity, self.reporter.last_forgotten(at)),
-            false => Vec::new(),
+        let has_outcomes = newest.is_some_and(|it| it.abs_diff(epoch) <= 1);
+        // Witnesses that are too few to settle an epoch still tell the time, and the station may not outlast that.
+        let has_their_time = newest < Some(epoch)
+            && view.has_come(epoch)
+            && !view.has_come(epoch + 2 * MAX_LEAD_EPOCHS);
+        if !at.is_reminded || !(has_outcomes || has_their_time) {
+            return Vec::new();
         }
+        let quorum = view.known.rosters.at(epoch).witness_quorum();
+        let savers = if has_outcomes { quorum.settling() } else { quorum.one_honest() };
+        self.record.send(view, &self.identity, self.reporter.last_forgotten(at), savers)
     }
 
     /// Δ before the last call, a member without the epoch's outcome says that it has waited (A2).
