@@ -63,6 +63,24 @@ def test_a_jump_of_the_clock_leaves_the_time_unverified_until_two_witnesses_answ
         assert_good_with_its_true_age(dam, source)
 
 
+@pytest.mark.parametrize("offset", [16, 104])
+def test_a_machine_that_is_restored_or_moved_shows_no_level_until_it_has_asked_again(
+    tmp_path, monkeypatch, offset
+):
+    device = tmp_path / "vmclock"
+    device.write_bytes(bytes(4096))
+    monkeypatch.setenv("BASIN_VMCLOCK", str(device))
+    with ScriptedSource() as source, run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address]) as dam:
+        assert_good_with_its_true_age(dam, source)
+        source.witnesses = []
+        with device.open("r+b") as file:
+            file.write(bytes(offset) + b"\x01")
+        time.sleep(0.02)
+        assert qualities(dam, 1) == {TIME_UNVERIFIED}
+        source.witnesses = WITNESSES
+        assert_good_with_its_true_age(dam, source)
+
+
 def test_answers_to_another_nonce_do_not_tell_the_time(tmp_path):
     with ScriptedSource() as source:
         recorded = source.answers("ab" * 32)

@@ -1,20 +1,26 @@
 //! This machine's clocks. Neither says what time it is: that comes from the witnesses.
 
+use std::sync::{LazyLock, Mutex};
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
+
+use crate::pauses::Pauses;
+
+static PAUSES: LazyLock<Mutex<Pauses>> = LazyLock::new(|| Pauses::of_this_machine().into());
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Clocks {
     /// Since the machine booted. It never steps.
     pub up_ms: u64,
-    /// Only its jumps matter.
+    /// Only its jumps matter. It also jumps by each pause that a hypervisor shows.
     pub wall_ms: u64,
 }
 
 impl Clocks {
     pub fn read() -> Self {
-        Self { wall_ms: basin_archive::now_ms(), up_ms: since_boot().as_millis() as u64 }
+        let (wall_ms, up_ms) = (basin_archive::now_ms(), since_boot().as_millis() as u64);
+        Self { wall_ms: wall_ms + basin_archive::lock(&PAUSES).total_ms(up_ms), up_ms }
     }
 }
 
