@@ -97,7 +97,6 @@ def test_dams_follow_a_flood_in_which_nothing_is_signed(basin: SmallBasin) -> No
         for view in views(basin):
             assert (view["bracket"]["low_mm"], view["bracket"]["high_mm"]) == (7000, 7030)
 
-
         basin.kill(HONEST[-2])
         for dam in dams:
             dam.wait_until(quality=MISSED)
@@ -119,12 +118,7 @@ def views(basin: SmallBasin) -> list[dict]:
     return [get_json(basin.url("/v1/reaches/r01/status")), *commands, json.loads(client)]
 
 
-class Blind(AssertionError):
-    """Only this counts as the known issue."""
-
-
-@pytest.mark.xfail(strict=True, raises=Blind, reason="too few are left to vouch for the new scale")
-def test_known_issue_a_dam_has_a_bracket_after_a_calibration_that_too_few_can_sign(
+def test_a_dam_has_a_bracket_after_a_calibration_that_too_few_can_sign(
     basin: SmallBasin, tmp_path: Path
 ) -> None:
     with ExitStack() as stack:
@@ -138,12 +132,15 @@ def test_known_issue_a_dam_has_a_bracket_after_a_calibration_that_too_few_can_si
         orders.write_text(f"action,reach,name,value\ncalibrate,r01,{HONEST[0]},table.csv\n")
         basin.command("swap", f"--list={orders}")
         time.sleep(3 * PERIOD_MS / 1000)
-        if dam.bracket() == (NO_LEVEL, NO_LEVEL):
-            raise Blind
+        assert dam.bracket() == (1005, 1030)
+
+    with ExitStack() as stack:
+        for dam in [dam_on(basin, stack, source) for source in ("relay1", HONEST[1])]:
+            dam.wait_until(quality=BRACKETED, level_mm=1005)
+            assert dam.bracket() == (1005, 1030)
 
 
-@pytest.mark.xfail(strict=True, raises=Blind, reason="it tells no time until a quorum greets it")
-def test_known_issue_a_dam_starts_after_one_of_the_last_three_witnesses_has_restarted(
+def test_a_dam_starts_after_one_of_the_last_three_witnesses_has_restarted(
     basin: SmallBasin,
 ) -> None:
     for name in ("w4", "w5", "w2"):
@@ -152,5 +149,4 @@ def test_known_issue_a_dam_starts_after_one_of_the_last_three_witnesses_has_rest
     time.sleep(2 * PERIOD_MS / 1000)
     with ExitStack() as stack:
         seen = watch([dam_on(basin, stack, "relay1")], 3)
-        if BRACKETED not in {quality for quality, _ in seen}:
-            raise Blind
+        assert BRACKETED in {quality for quality, _ in seen}

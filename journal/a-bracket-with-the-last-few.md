@@ -9,7 +9,7 @@ No level was wrong in either, so a mend was worth having only if it let no wrong
 - A witness that was put back from a snapshot could be among the three that a dam believes.
 - Nobody but its author had tried to break it, and it made the dam depend on the protocol's crate.
 
-Both scenes are beyond the fault limits, and fail towards no level. The rest of this entry describes the design as it was, for a second try.
+Both scenes are beyond the fault limits, and failed towards no level. [A second design](a-roster-endorsed-by-the-last.md) has mended them, and the rest of this entry describes the first.
 
 ## A roster that the key cannot vouch for
 

@@ -11,7 +11,7 @@ from ..rig.basin import RELEASE_BINARIES
 from .judge import Judge
 from .plant import overlooked
 from .record import Recorder
-from .scenes import KNOWN_TO_FAIL, SCENES
+from .scenes import SCENES
 
 
 def parse() -> argparse.Namespace:
@@ -24,7 +24,7 @@ def parse() -> argparse.Namespace:
     options = parser.parse_intermixed_args()
     if unknown := set(options.scenes) - set(SCENES):
         parser.error(f"there is no scene {min(unknown)}")
-    options.scenes = options.scenes or [it for it in SCENES if it not in KNOWN_TO_FAIL]
+    options.scenes = options.scenes or list(SCENES)
     return options
 
 

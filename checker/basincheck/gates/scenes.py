@@ -126,5 +126,3 @@ SCENES = {
     "unsigned-swap": Scene("high", "silent", swap_at=25.3),
     "outage": Scene("low", "equivocate", is_calibrated=True, disaster=OUTAGE_AT_THE_CREST),
 }
-KNOWN_TO_FAIL = ["unsigned-calibration", "unsigned-swap", "restarts-beside-two-dead"]
-"""Dams are blind under a roster without a voucher, or if under three witnesses tell the time."""

@@ -12,8 +12,8 @@ use basin_api::Sample;
 use basin_api::wire::{DatumName, MAX_PROOFS_PER_ANSWER, OutcomeJson, PageJson};
 use basin_reading::warning::Warning;
 use basin_reading::{
-    ChainPosition, Epoch, GroupKey, NodeKey, Outcome, Page, ReachId, Roster, Schedule, SignedPage,
-    SignedVoucher, Signers,
+    ChainPosition, Endorsement, Epoch, GroupKey, NodeKey, Outcome, Page, ReachId, Roster, Schedule,
+    SignedPage, SignedVoucher, Signers,
 };
 use bytes::Bytes;
 use tokio::sync::watch;
@@ -91,6 +91,7 @@ struct Shared {
 
     rosters: Mutex<Chain>,
     voucher: Mutex<Option<Arc<SignedVoucher>>>,
+    endorsement: Mutex<Option<Arc<Endorsement>>>,
     missed: MissedProofs,
     reports: Reports,
     status: watch::Sender<Arc<Status>>,
@@ -125,6 +126,7 @@ impl Archive {
             missed: MissedProofs::open(dir)?,
             reports: Reports::default(),
             voucher: Mutex::default(),
+            endorsement: Mutex::default(),
             status: watch::Sender::default(),
             process_warnings: Mutex::default(),
             retention: Retention::default(),
@@ -270,6 +272,15 @@ impl Archive {
 
     pub fn voucher(&self) -> Option<Arc<SignedVoucher>> {
         lock(&self.0.voucher).clone()
+    }
+
+    /// Each endorsement replaces the last, and none is saved.
+    pub fn publish_endorsement(&self, endorsement: Arc<Endorsement>) {
+        *lock(&self.0.endorsement) = Some(endorsement);
+    }
+
+    pub fn endorsement(&self) -> Option<Arc<Endorsement>> {
+        lock(&self.0.endorsement).clone()
     }
 
     /// Warnings about the whole process, which every later status shows too. They replace the last on

@@ -62,6 +62,11 @@ impl Reach {
             }
             self.doubts.send_replace(());
         }
+        if let Some(generation) = signed.endorsement.as_ref().and_then(|it| self.guard.endorse(it))
+        {
+            tracing::info!(reach = %self.pin.reach, generation, source, "learned a roster that has no voucher yet");
+            self.doubts.send_replace(());
+        }
         Ok(())
     }
 

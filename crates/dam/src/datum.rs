@@ -73,6 +73,12 @@ impl KeptDatum {
         is_kept
     }
 
+    /// Whether a roster on this datum would leave it to choose its own. Only a voucher may, since only that is saved.
+    pub fn would_choose(&self, datum: Option<&Datum>) -> bool {
+        let vouched = self.vouched.as_ref().and_then(|it| it.datum.as_ref());
+        self.kept.is_none() && !Datum::are_same(vouched, datum)
+    }
+
     /// Learns the name of the datum that it has had. Returns what [`Self::vouch`] now would, if that is news.
     pub fn name(&mut self, datum: Option<Datum>) -> Option<bool> {
         self.kept.is_none().then(|| {

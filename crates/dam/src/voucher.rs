@@ -9,7 +9,7 @@ use std::sync::OnceLock;
 use anyhow::{Context, Result, ensure};
 use basin_api::wire::VoucherWithRosterJson;
 use basin_archive::durable::{PUBLIC_MODE, replace};
-use basin_reading::{GroupKey, ReachId, SignedVoucher, VouchedAnnex, Voucher};
+use basin_reading::{Endorsement, GroupKey, ReachId, SignedVoucher, VouchedAnnex, Voucher};
 
 use crate::disk::Writer;
 use crate::guard::Guard;
@@ -28,6 +28,8 @@ pub struct Vouched {
     pub annex: Option<VouchedAnnex>,
     /// That of the [`BareVoucher`], if the dam has one and a source has shown it.
     pub saved_annex: Option<VouchedAnnex>,
+    /// Not yet checked, and never saved.
+    pub endorsement: Option<Endorsement>,
     json: VoucherWithRosterJson,
 }
 
@@ -39,10 +41,11 @@ pub struct BareVoucher {
 }
 
 impl Vouched {
-    fn unchecked(json: VoucherWithRosterJson) -> Self {
+    fn unchecked(mut json: VoucherWithRosterJson) -> Self {
         let voucher = SignedVoucher::from(json.voucher.clone()).voucher;
         let annex = json.roster_text.as_ref().and_then(|it| voucher.annex_in(it));
-        Self { voucher, annex, saved_annex: None, json }
+        let endorsement = json.endorsement.take().map(Endorsement::from);
+        Self { voucher, annex, saved_annex: None, endorsement, json }
     }
 }
 

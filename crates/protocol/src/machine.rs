@@ -24,8 +24,8 @@ use std::sync::Arc;
 
 use basin_reading::warning::Warning;
 use basin_reading::{
-    ChallengeAnswer, Epoch, GroupKey, Member, NodeKey, Nonce, Outcome, Roster, Score, SignedPage,
-    SignedPresent, SignedReport, SignedVoucher, Signers,
+    ChallengeAnswer, Endorsement, Epoch, GroupKey, Member, NodeKey, Nonce, Outcome, Roster, Score,
+    SignedPage, SignedPresent, SignedReport, SignedVoucher, Signers,
 };
 pub use basin_reputation::Review;
 use bytes::Bytes;
@@ -225,6 +225,8 @@ pub enum Publication {
     Key { key: GroupKey, first_epoch: Epoch, proof: Bytes },
     /// Each replaces the last. It proves itself by the group key.
     Voucher(Arc<SignedVoucher>),
+    /// Each replaces the last. It proves itself by the newest voucher (S8).
+    Endorsement(Arc<Endorsement>),
     /// These epochs are closed as undecided, but for those that have an outcome (C3).
     Undecided { epochs: RangeInclusive<Epoch>, proof: Bytes },
 }

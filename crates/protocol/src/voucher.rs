@@ -4,7 +4,9 @@
 //! the text from its own roster, so a lying coordinator cannot have other members vouched for.
 //! Nodes pass on only the signature, since each can make the text.
 
-use basin_reading::{GroupKey, Signature, SignedVoucher, Voucher};
+use std::collections::BTreeMap;
+
+use basin_reading::{GroupKey, NodeKey, Signature, SignedVoucher, Voucher};
 use serde::{Deserialize, Serialize};
 
 use crate::machine::{Action, Label, Publication, Saved};
@@ -22,11 +24,13 @@ pub struct VoucherSignature {
     pub signature: Signature,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// The sender lacks the voucher of the roster with this digest.
     Want(Digest),
     Signed(VoucherSignature),
+    /// Members' signatures on this digest (S8). The sender's own alone asks for the others.
+    Endorse(Digest, Vec<(NodeKey, Signature)>),
 }
 
 pub fn voucher_of(roster: &KnownRoster) -> Voucher {
@@ -48,16 +52,24 @@ impl VoucherSignature {
 
 /// The newest voucher that a node has checked.
 #[derive(Default)]
-pub struct HeldVoucher(Option<VoucherSignature>);
+pub struct HeldVoucher {
+    newest: Option<VoucherSignature>,
+    /// Its members' checked words for the roster in force and any later one, by their digests (S8).
+    pub endorsements: BTreeMap<Digest, BTreeMap<NodeKey, Signature>>,
+}
 
 impl HeldVoucher {
     pub fn load(saved: &Saved) -> Self {
-        Self(load(saved, VOUCHER_LABEL).next())
+        Self { newest: load(saved, VOUCHER_LABEL).next(), ..Self::default() }
+    }
+
+    pub fn text(&self, rosters: &Rosters) -> Option<Voucher> {
+        Some(self.newest?.with_text(rosters)?.voucher)
     }
 
     /// Its signature, if it is for the roster with this digest.
     pub fn of(&self, roster: Digest) -> Option<VoucherSignature> {
-        self.0.filter(|held| held.roster == roster)
+        self.newest.filter(|held| held.roster == roster)
     }
 
     /// The digest of the roster in force, unless that or a later one is vouched for.
@@ -68,7 +80,7 @@ impl HeldVoucher {
     }
 
     pub fn publish(&self, rosters: &Rosters) -> Option<Action> {
-        Some(Action::Publish(Publication::Voucher(self.0?.with_text(rosters)?.into())))
+        Some(Action::Publish(Publication::Voucher(self.newest?.with_text(rosters)?.into())))
     }
 
     /// Saves and publishes a voucher that replaces the one held. Any other gives no action.
@@ -78,13 +90,13 @@ impl HeldVoucher {
         rosters: &Rosters,
         key: &GroupKey,
     ) -> Result<Vec<Action>, Offence> {
-        let held = self.0.and_then(|held| held.with_text(rosters));
+        let held = self.newest.and_then(|held| held.with_text(rosters));
         let is_news = |it: &SignedVoucher| held.is_none_or(|old| it.voucher.replaces(&old.voucher));
         let Some(signed) = offered.with_text(rosters).filter(is_news) else {
             return Ok(Vec::new());
         };
         signed.verify(key).map_err(|_| Offence::Forged)?;
-        self.0 = Some(offered);
+        self.newest = Some(offered);
         let save = put(Label(VOUCHER_LABEL.into()), &offered);
         Ok(vec![save, Action::Publish(Publication::Voucher(signed.into()))])
     }

@@ -14,6 +14,8 @@ mod bracket;
 mod bulk;
 #[cfg(feature = "roster")]
 mod challenge;
+#[cfg(feature = "roster")]
+mod endorsement;
 mod key;
 #[cfg(feature = "roster")]
 mod page;
@@ -46,6 +48,8 @@ pub use bracket::{Bracket, Reported, Unconfirmed};
 pub use bulk::PreparedKey;
 #[cfg(feature = "roster")]
 pub use challenge::{Attestation, Challenge, ChallengeAnswer, Signers};
+#[cfg(feature = "roster")]
+pub use endorsement::Endorsement;
 pub use key::{BadKey, BadSignature, GroupKey, Signature};
 #[cfg(feature = "roster")]
 pub use page::{Page, SignedPage};

@@ -38,7 +38,9 @@ pub async fn voucher(Reach(archive): Reach) -> Answer {
     let roster_text = archive.roster_at(newest.voucher.from_epoch).map(|it| it.message());
     let roster_text = roster_text.filter(|it| newest.voucher.annex_in(it).is_some());
     let voucher = VoucherJson::from(&*newest);
-    Ok(Cache::Seconds(1).on(Json(VoucherWithRosterJson { voucher, roster_text })))
+    let endorsement = archive.endorsement().filter(|it| it.claim(&newest.voucher).is_some());
+    let endorsement = endorsement.as_deref().map(Into::into);
+    Ok(Cache::Seconds(1).on(Json(VoucherWithRosterJson { voucher, roster_text, endorsement })))
 }
 
 #[derive(Deserialize)]

@@ -7,7 +7,7 @@ use basin_protocol::signing::{Call, Topic};
 use basin_protocol::statement::{Digest, load};
 use basin_protocol::voucher::{self, VOUCHER_LABEL, VoucherSignature, voucher_of};
 use basin_protocol::wire::{Message, ToStation, ToWitness};
-use basin_reading::{Signature, SignedVoucher};
+use basin_reading::{Endorsement, Signature, SignedVoucher};
 
 const NOBODY: [NodeId; 0] = [];
 
@@ -48,6 +48,40 @@ fn s6_every_roster_is_vouched_for_though_liars_spoil_the_signing() {
         assert_eq!(lacking(&world), NOBODY);
     }
     world.assert_promises_kept();
+}
+
+#[test]
+fn s8_a_roster_that_too_few_can_vouch_for_is_endorsed_and_its_endorsement_outlasts_restarts() {
+    let mut world = World::signing(Plan::of(8, 5));
+    let (base, witnesses) = (voucher_of(world.roster()), world.founding_witnesses());
+    let (leaver, newcomer) = (0, world.add_node(Role::Station));
+    // So the roster begins without a voucher, as it does if stations die just before its date.
+    world.lose(|_, message| {
+        matches!(message, Message::ToWitness(ToWitness::Signing(it)) if matches!(it.topic, Topic::Voucher(_)))
+    });
+    let sent = world.tap(|letter, message| match message {
+        Message::Voucher(voucher::Message::Endorse(_, words)) if words.len() > 1 => {
+            Some((letter.to, words))
+        }
+        _ => None,
+    });
+    assert!(world.swap(leaver, newcomer, 120_000).is_some());
+    let assert_that_each_is_sent_one = |world: &mut World, ids: &[NodeId]| {
+        world.run_epochs(2);
+        let (sent, roster) = (sent.take(), world.roster());
+        for id in ids {
+            let words = sent.iter().find(|it| it.0 == *id).expect("it is sent one").1.clone();
+            let endorsement = Endorsement { roster_text: roster.message(), words };
+            assert_eq!(endorsement.verify(&base), Some(voucher_of(roster)));
+        }
+    };
+    assert_that_each_is_sent_one(&mut world, &[1, newcomer, witnesses[0]]);
+    world.run_epochs(2);
+    assert!(sent.take().is_empty(), "it is sent again though all hold it");
+    (0..7).chain(witnesses.clone()).for_each(|id| world.crash(id));
+    [1].iter().chain(&witnesses[..3]).for_each(|id| world.restart(*id));
+    world.run_epochs(1);
+    assert_that_each_is_sent_one(&mut world, &[1, witnesses[0]]);
 }
 
 #[test]

@@ -23,11 +23,11 @@ enum AttestationJson {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct WordJson {
+pub(super) struct WordJson {
     #[serde(with = "text")]
-    key: NodeKey,
+    pub key: NodeKey,
     #[serde(with = "text")]
-    signature: Signature,
+    pub signature: Signature,
 }
 
 impl From<ChallengeAnswer> for ChallengeJson {

@@ -1,8 +1,11 @@
 //! A signed voucher in JSON.
 
-use basin_reading::{Epoch, NodeKey, ReachId, Schedule, Signature, SignedVoucher, Voucher};
+use basin_reading::{
+    Endorsement, Epoch, NodeKey, ReachId, Schedule, Signature, SignedVoucher, Voucher,
+};
 use serde::{Deserialize, Serialize};
 
+use super::challenge::WordJson;
 use super::text;
 
 /// `/v1/reaches/{reach}/voucher`, and the file in which a dam keeps that.
@@ -13,6 +16,28 @@ pub struct VoucherWithRosterJson {
     /// The voucher signs its hash, and so the datum that it names.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub roster_text: Option<String>,
+    /// Of a later roster, while that has no voucher.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub endorsement: Option<EndorsementJson>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct EndorsementJson {
+    roster_text: String,
+    members: Vec<WordJson>,
+}
+
+impl From<&Endorsement> for EndorsementJson {
+    fn from(Endorsement { roster_text, words }: &Endorsement) -> Self {
+        let members = words.iter().map(|&(key, signature)| WordJson { key, signature }).collect();
+        Self { roster_text: roster_text.clone(), members }
+    }
+}
+
+impl From<EndorsementJson> for Endorsement {
+    fn from(EndorsementJson { roster_text, members }: EndorsementJson) -> Self {
+        Self { roster_text, words: members.into_iter().map(|it| (it.key, it.signature)).collect() }
+    }
 }
 
 /// `/v1/reaches/{reach}/proofs/roster?epoch=E`.

@@ -1,5 +1,7 @@
 //! Getting the voucher of the roster in force to every node (S6).
 
+mod endorsements;
+
 use basin_reading::NodeKey;
 
 use super::{Node, Turn};
@@ -16,6 +18,9 @@ impl Node {
     ) -> Result<(), Offence> {
         match message {
             voucher::Message::Signed(offered) => return self.on_voucher(turn, Some(from), offered),
+            voucher::Message::Endorse(roster, words) => {
+                return self.on_endorsing_words(turn, from, (roster, words));
+            }
             voucher::Message::Want(roster) => {
                 if let Some(held) = self.known.voucher.of(roster) {
                     self.serve(turn, from, &Message::Voucher(voucher::Message::Signed(held)));
@@ -48,6 +53,7 @@ impl Node {
             let witnesses = self.known.peers.iter().filter(|(_, peer)| peer.is_witness);
             let question = Message::Voucher(voucher::Message::Want(roster));
             turn.send(witnesses.map(|(key, _)| *key).collect(), &question);
+            self.endorse(turn, roster);
         }
     }
 }
