@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Fate, Link, NodeId, Plan, River, Role, World};
 use basin_protocol::agreement::Step;
 use basin_protocol::consensus::Message::Prevote;
@@ -118,5 +119,28 @@ fn a4_witnesses_that_are_two_deltas_apart_and_bid_two_levels_still_agree() {
         });
         world.run_epochs(1);
         (0..4).for_each(|_| assert_the_bids_converge(&mut world));
+    }
+}
+
+/// The liar shows each honest witness another view, in every epoch, and gives no vote.
+#[test]
+fn a3_a_lying_witness_in_any_seat_soon_forces_no_second_turn() {
+    for liar in 7..12 {
+        let mut world = World::signing(Plan::of(7, 5));
+        world.form_gang(&[0, 1, 2, liar], Strategy::Equivocate);
+        let second_bids = world.tap(move |letter, message| match message {
+            Message::ToWitness(ToWitness::Choosing { step: Step::Bid(it), .. }) => {
+                (it.bid.turn > 1 && usize::from(it.bid.author) + 7 != liar && letter.from != liar)
+                    .then_some(())
+            }
+            _ => None,
+        });
+        world.run_epochs(24);
+        assert!(!second_bids.take().is_empty(), "the liar has never split the bids");
+        let (split, epochs) = (world.attacks("views_equivocated"), world.run_epochs(12));
+        assert!(world.attacks("views_equivocated") > split, "the liar has given up");
+        assert!(second_bids.take().is_empty(), "witness {liar} still forces a second turn");
+        assert_eq!(world.latencies(epochs).missed, 0);
+        world.assert_promises_kept();
     }
 }

@@ -84,6 +84,7 @@ impl Dossier {
     /// Returns the signed reports in it.
     fn note_step<'a>(&mut self, at_ms: u64, witness: Seat, step: &'a Step) -> &'a ReportList {
         match step {
+            Step::LeaveOut(_) => const { &Vec::new() },
             Step::Reports(reports) => reports,
             &Step::View(ref listed, signature) => {
                 let authors = levels_of(listed).into_keys().collect();

@@ -64,6 +64,13 @@ impl Stage {
         drop_where(&mut world, move |from, to, message| {
             liars.contains(&from) && !liars.contains(&to) && !matches!(message, Message::Time(_))
         });
+        // The honest would soon leave a liar's view out (A3), and the later attacks of a scene would be idle.
+        drop_where(&mut world, |_, _, message| {
+            matches!(
+                message,
+                Message::ToWitness(ToWitness::Choosing { step: Step::LeaveOut(_), .. })
+            )
+        });
         let (tap, epoch) = (Tap::on(&mut world), world.epoch() - 1);
         Self { tap, epoch, world, lying_witnesses: &WITNESSES[..lying_witnesses] }
     }

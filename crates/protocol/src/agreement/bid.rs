@@ -19,6 +19,8 @@ pub enum Step {
     View(Listed, Signature),
     /// A3, A4: the sender's bid, or one that it relays.
     Bid(Box<SignedBid>),
+    /// A3: at the epoch's end, how often the sender wishes the [`LeftOut`](super::LeftOut) view to have moved.
+    LeaveOut(u64),
 }
 
 /// A2: a witness has closed on these authors' reports.

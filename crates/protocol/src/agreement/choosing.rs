@@ -40,6 +40,8 @@ pub struct Choosing {
     /// The monotonic times at which it closed, and at which it had a quorum of views.
     closed_ms: Option<u64>,
     viewed_ms: Option<u64>,
+    /// When it last tried to bid, after it had put that off for want of reports.
+    retried_ms: Option<u64>,
     has_bid: bool,
     /// It is time for its first bid, but the reports give no level yet, or one that is in doubt.
     lacks_a_level: bool,
@@ -63,6 +65,7 @@ impl Choosing {
             views: BTreeMap::new(),
             closed_ms: None,
             viewed_ms: None,
+            retried_ms: None,
             has_bid: false,
             lacks_a_level: false,
             doubted: Seats::default(),
@@ -89,6 +92,14 @@ impl Choosing {
         self.turns.choice().is_some()
     }
 
+    /// A3: whether over a hop has passed from a quorum of views to its choice, beside any wait for reports.
+    pub fn was_slow(&self) -> bool {
+        let ready_ms =
+            self.retried_ms.or(self.viewed_ms).filter(|_| self.has_bid || self.has_chosen());
+        let due_ms = ready_ms.map(|it| it + self.instance().hops_ms(1));
+        due_ms.is_some_and(|due_ms| self.turns.chosen_ms.is_none_or(|it| it >= due_ms))
+    }
+
     /// A4: its choice, as a proposal that has no prevotes yet.
     pub fn choice(&self) -> Option<Grounded> {
         let (Instance { epoch, roster }, chosen) = (self.instance(), self.turns.choice()?);
@@ -107,6 +118,7 @@ impl Choosing {
             Step::Reports(list) => self.on_reports(at.now, from, &list),
             Step::View(listed, signature) => self.on_view(at.now, from, listed, signature),
             Step::Bid(bid) => self.on_bid(at, *bid),
+            Step::LeaveOut(_) => Ok(()),
         }
     }
 
@@ -265,9 +277,10 @@ impl Choosing {
         })
     }
 
-    /// A3: witnesses that hold the same views merge them alike, and so as a rule bid the same level.
+    /// A3: witnesses that await the same views merge them alike, and so as a rule bid the same level.
     /// The doubt is judged here and not at the closing, since a liar's view can replace the liars' reports.
     fn bid_first(&mut self, at: Context) {
+        self.retried_ms = self.lacks_a_level.then_some(at.now.monotonic_ms);
         let (instance, held) = (self.instance(), self.gathering.reports());
         let hindsight = (at.hindsight)(instance);
         let level_of = |merged: &Reports| {
@@ -275,7 +288,12 @@ impl Choosing {
             Some((hindsight.choose(instance, &reports)?, reports))
         };
         let mut merged = Reports::default();
-        self.views.values().for_each(|(_, reports)| merged.extend(reports));
+        let mut views = Vec::from_iter(self.views.values());
+        if self.viewers().without(at.awaited.witnesses).len() + self.quorum() <= views.len() {
+            views.retain(|(view, _)| at.awaited.witnesses.contains(view.witness));
+        }
+        views.iter().for_each(|(_, reports)| merged.extend(reports));
+        let views = views.iter().map(|(view, _)| *view).take(self.quorum()).collect();
         let wanted = |(level_mm, reports): &(i32, ReportList)| {
             let late = at.awaited.stations.without(authors_of(reports)).iter();
             let late = late.filter(|it| at.now.unix_ms < self.doubts_until_ms(at, *it)).collect();
@@ -290,7 +308,6 @@ impl Choosing {
         let level = level.filter(|_| self.doubted.is_empty());
         (self.has_bid, self.lacks_a_level) = (level.is_some(), level.is_none());
         if let Some((level_mm, reports)) = level {
-            let views = self.views.values().map(|(view, _)| *view).take(self.quorum()).collect();
             self.bid(at.now, 1, ValidLevel { level_mm, views, reports });
         }
     }

@@ -51,6 +51,7 @@ pub(super) struct Turns {
     delta_ms: u64,
     turns: BTreeMap<u8, Turn>,
     choice: Option<ValidLevel>,
+    pub chosen_ms: Option<u64>,
 }
 
 impl Turns {
@@ -61,6 +62,7 @@ impl Turns {
             delta_ms: roster.delta_ms(),
             turns: BTreeMap::new(),
             choice: None,
+            chosen_ms: None,
         }
     }
 
@@ -94,6 +96,7 @@ impl Turns {
         if self.choice.is_none() && equal().count() >= self.quorum {
             // A liar's bid may cite as few reports as will do.
             self.choice = equal().max_by_key(|it| it.reports.len()).cloned();
+            self.chosen_ms = Some(now_ms);
         }
     }
 

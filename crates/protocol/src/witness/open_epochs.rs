@@ -131,6 +131,9 @@ impl Witness {
         else {
             return Ok(Vec::new());
         };
+        if let Step::LeaveOut(moves) = step {
+            self.left_out.on_wish(from, moves);
+        }
         self.work_on(view, epoch, |choosing, at| {
             choosing.receive(at, witness, step).map(|()| choosing.advance(at))
         })
@@ -155,7 +158,8 @@ impl Witness {
         work: impl FnOnce(&mut Choosing, Context) -> Result<Vec<(Seat, Step)>, E>,
     ) -> Result<Vec<Effect>, E> {
         let roster = view.known.rosters.at(epoch);
-        let (awaited, generation) = (self.allowances.awaited(roster), roster.generation);
+        let (mut awaited, generation) = (self.allowances.awaited(roster), roster.generation);
+        awaited.witnesses = self.left_out.wanted(roster, awaited.witnesses);
         let is_barred = awaited_by(view, epoch).is_some();
         let is_open = self.open(view, epoch).is_some();
         let Some(open) = self.open.get_mut(&epoch).filter(|_| is_open) else {
@@ -229,6 +233,15 @@ impl Witness {
         effects
     }
 
+    /// A3: after a slow choice it wishes to leave out the next witness's view.
+    fn review_the_left_out(&mut self, view: View, choosing: &Choosing) -> Option<Effect> {
+        let (Instance { epoch, roster }, me) = (choosing.instance(), view.known.me);
+        let wish = self.left_out.review(me, (*epoch, roster), choosing.was_slow())?;
+        let others = roster.witness_keys().into_iter().filter(|it| *it != me).collect();
+        let (epoch, generation, step) = (*epoch, roster.generation, Step::LeaveOut(wish));
+        Some(Effect::to_witnesses(others, ToWitness::Choosing { epoch, generation, step }))
+    }
+
     /// A5: at the deadline, a witness that has prevoted no level prevotes `missed`.
     fn close_epochs(&mut self, view: View) -> Vec<Effect> {
         let mut effects = Vec::new();
@@ -243,6 +256,7 @@ impl Witness {
                 &choosing.bill,
             );
             effects.extend(self.allowances.save(epoch).map(Effect::Act));
+            effects.extend(self.review_the_left_out(view, &choosing));
             self.stations_heard = authors.len();
             let is_new_page = epoch.is_multiple_of(Page::EPOCHS);
             self.exposed = if is_new_page { Seats::default() } else { leftovers.exposed };
