@@ -57,10 +57,6 @@ impl Meter {
             self.waited_ms.extend(running.iter().map(|seat| (seat, waited_ms)));
         }
     }
-
-    fn of(&self, seat: Seat) -> u64 {
-        self.waited_ms.get(&seat).copied().unwrap_or(0)
-    }
 }
 
 /// What the stations owe for one epoch.
@@ -68,8 +64,6 @@ impl Meter {
 pub struct Bill {
     pub(super) wait: Meter,
     pub(super) overtime: Meter,
-    /// The awaited stations that the witness closed without, unless it had enough without them.
-    pub(super) in_vain: Seats,
 }
 
 /// A witness that has just started awaits all.
@@ -110,8 +104,8 @@ impl Allowances {
         self.unheard = unheard.into_iter().flatten().filter(|it| it.1 != 0).collect();
         let accounts = keys(&roster.stations).map(|(seat, key)| {
             let settle = |tariff: Tariff, spent, meter: &Meter, whole_ms| {
-                let is_in_vain = bill.in_vain.contains(seat);
-                let spent = tariff.charge(spent, meter.of(seat), whole_ms, is_in_vain);
+                let waited_ms = meter.waited_ms.get(&seat);
+                let spent = waited_ms.map_or(spent, |ms| tariff.charge(spent, *ms, whole_ms));
                 if authors.contains(seat) { tariff.earn(spent) } else { spent }
             };
             let Account { wait, overtime } = self.account(key);

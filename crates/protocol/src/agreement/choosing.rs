@@ -125,7 +125,7 @@ impl Choosing {
     /// After any message: does what waits for no timer, and returns what to send to which witness.
     pub fn advance(&mut self, at: Context) -> Vec<(Seat, Step)> {
         if at.may_sign && !self.has_closed() && self.gathering.is_full() {
-            self.close(at);
+            self.close(at.now);
         }
         let has_every_view = at.awaited.witnesses.without(self.viewers()).is_empty();
         if at.may_sign && self.owes_a_first_bid() && (has_every_view || self.lacks_a_level) {
@@ -151,7 +151,7 @@ impl Choosing {
         }
         if at.may_sign {
             if is_due(self.closes_at_ms(at)) {
-                self.close(at);
+                self.close(at.now);
             }
             if is_due(self.bids_at_ms(at)) {
                 self.bid_first(at);
@@ -203,7 +203,7 @@ impl Choosing {
     }
 
     fn read_the_meters(&mut self, at: Context) {
-        let (now, late) = (at.now, self.late(at));
+        let (now, late) = (at.now, self.late(at).without(self.gathering.batched()));
         let doubted = if self.owes_a_first_bid() { self.doubted } else { Seats::default() };
         let since = |from_ms: Option<u64>| now.unix_ms.checked_sub(from_ms?);
         self.bill.wait.read(late, || since(self.gathering.late_from_ms(now)));
@@ -211,9 +211,7 @@ impl Choosing {
     }
 
     /// A2: signs the authors of the reports that it holds.
-    fn close(&mut self, at: Context) {
-        let now = at.now;
-        self.bill.in_vain = self.late(at);
+    fn close(&mut self, now: Now) {
         self.closed_ms = Some(now.monotonic_ms);
         let reports = self.gathering.close();
         let (Instance { epoch, roster }, authors) = (self.instance(), authors_of(&reports));

@@ -122,6 +122,11 @@ impl Gathering {
         }
     }
 
+    /// The stations whose reports have come, and are not checked yet.
+    pub(super) fn batched(&self) -> Seats {
+        self.batch.iter().flat_map(BTreeMap::keys).copied().collect()
+    }
+
     /// From now on it checks each report as it comes.
     pub(super) fn end_batching(&mut self) {
         self.check_batch();

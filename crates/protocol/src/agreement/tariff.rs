@@ -8,6 +8,10 @@
 /// A whole wait, and its price, in fixed point.
 const WHOLE: u64 = 1 << 24;
 
+/// Running out of balance also costs the earnings of so many epochs. Otherwise a station that is nearly always
+/// late could spend each epoch's earnings in the next.
+const FINE_EPOCHS: u64 = 4;
+
 /// How far a station's balance is below the most that it may save.
 pub type Spent = u32;
 
@@ -20,16 +24,13 @@ pub struct Tariff {
     pub epochs_to_earn: u64,
     /// The price is the share of the whole wait, squared so many times.
     pub squarings: u32,
-    /// A wait in vain also costs the earnings of so many epochs. Otherwise a station that is nearly always
-    /// late could spend each epoch's earnings in the next.
-    pub fine_epochs: u64,
 }
 
 impl Tariff {
     /// From Δ to the last call. Radios that stall three times as often as `field` ones can afford it.
-    pub const WAIT: Self = Self { saved: 6, epochs_to_earn: 38, squarings: 1, fine_epochs: 4 };
+    pub const WAIT: Self = Self { saved: 6, epochs_to_earn: 38, squarings: 1 };
     /// From the last call on. A stall of 2 s costs under an epoch's earnings.
-    pub const OVERTIME: Self = Self { saved: 2, epochs_to_earn: 720, squarings: 2, fine_epochs: 0 };
+    pub const OVERTIME: Self = Self { saved: 2, epochs_to_earn: 720, squarings: 2 };
 
     /// For how long the station can pay. `None` if that is the whole wait.
     pub fn limit_ms(&self, spent: Spent, whole_ms: u64) -> Option<u64> {
@@ -43,11 +44,13 @@ impl Tariff {
         u64::from(spent) + self.earned() >= self.saved * WHOLE
     }
 
-    pub fn charge(&self, spent: Spent, waited_ms: u64, whole_ms: u64, is_in_vain: bool) -> Spent {
+    /// After an epoch in which the witness waited so long for the station.
+    pub fn charge(&self, spent: Spent, waited_ms: u64, whole_ms: u64) -> Spent {
+        let has_run_out = self.limit_ms(spent, whole_ms).is_some_and(|it| waited_ms >= it);
         let share = waited_ms.min(whole_ms) * WHOLE / whole_ms.max(1);
         let price = (0..self.squarings).fold(share, |it, _| it * it / WHOLE);
-        let fine = self.fine_epochs * self.earned();
-        let spent = u64::from(spent) + price + if is_in_vain { fine } else { 0 };
+        let fine = FINE_EPOCHS * self.earned();
+        let spent = u64::from(spent) + price + if has_run_out { fine } else { 0 };
         spent.min(self.saved * WHOLE + fine).try_into().unwrap_or(Spent::MAX)
     }
 

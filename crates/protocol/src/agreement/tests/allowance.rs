@@ -42,8 +42,8 @@ impl Rig {
 fn a2_stations_that_are_always_late_get_a_few_whole_waits_and_then_none() {
     let mut rig = Rig::awaiting(0..8);
     let closings = [(); 9].map(|()| rig.with_late(5..8, 2000));
-    assert_eq!(closings[..5], [LAST_CALL_MS; 5]);
-    assert_eq!(closings[6..], [DELTA_MS; 3]);
+    assert_eq!(closings[..6], [LAST_CALL_MS; 6]);
+    assert_eq!(closings[7..], [DELTA_MS; 2]);
     assert_eq!(rig.allowances.used_up().len(), 3);
     assert_eq!(rig.with_late(0..2, 2000), LAST_CALL_MS, "the timely stations have paid");
 }
@@ -61,6 +61,15 @@ fn a2_a_station_earns_a_whole_wait_in_38_epochs_and_a_short_one_much_sooner() {
     assert_eq!(closings[1], LAST_CALL_MS);
 }
 
+/// Its report is among those that are checked only at Δ.
+#[test]
+fn a2_a_station_in_debt_is_not_fined_for_a_timely_report_beside_others_that_are_late() {
+    let mut rig = Rig::awaiting(0..8);
+    (0..9).for_each(|_| _ = rig.with_late(5..8, 2000));
+    (0..6).for_each(|_| _ = rig.with_late(6..8, 2000));
+    assert_eq!(rig.allowances.used_up().len(), 2);
+}
+
 #[test]
 fn a2_nothing_is_spent_on_a_report_that_is_a_little_late_or_is_not_needed() {
     let mut rig = Rig::awaiting(0..8);
@@ -75,13 +84,13 @@ fn a2_nothing_is_spent_on_a_report_that_is_a_little_late_or_is_not_needed() {
 fn a2_a_fast_clock_neither_charges_a_timely_station_nor_shortens_what_a_late_one_has_paid_for() {
     let waits_ms = [0, 2000].map(|clock_ahead_ms| {
         let mut rig = Rig::awaiting(0..8);
-        for _ in 0..5 {
+        for _ in 0..6 {
             rig.with_late(5..8, 2000);
         }
         rig.clock_ahead_ms = clock_ahead_ms;
         rig.with_late(5..8, 2000)
     });
-    assert!(waits_ms[0] > 1000 && waits_ms[1] == waits_ms[0] - HOP_MS, "{waits_ms:?}");
+    assert!(waits_ms[0] > 4 * DELTA_MS && waits_ms[1] == waits_ms[0] - HOP_MS, "{waits_ms:?}");
     let mut rig = Rig { clock_ahead_ms: 2000, ..Rig::awaiting(0..8) };
     rig.with_late(5..8, HOP_MS - 1);
     assert!(rig.allowances.save(0).is_none());
@@ -107,12 +116,14 @@ fn a3_a_level_in_doubt_is_held_back_for_stations_that_have_no_allowance_left() {
 }
 
 #[test]
-fn a3_stations_get_two_whole_overtimes_and_then_only_enough_for_a_stall() {
+fn a3_stations_get_two_whole_overtimes_and_soon_earn_enough_for_a_stall() {
     let (mut rig, ends_ms) = (Rig::awaiting(0..8), instance().overtime_ends_ms() - TICK_MS);
     let bids_ms = [(); 5].map(|()| rig.in_a_flood(120, PERIOD_MS - 1));
     assert_eq!(bids_ms[..2], [ends_ms; 2]);
-    let is_short = |ms: &u64| (LAST_CALL_MS + 2 * DELTA_MS..PERIOD_MS / 2).contains(ms);
-    assert!(bids_ms[2..].iter().all(is_short), "{bids_ms:?}");
+    assert_eq!(bids_ms[3..], [LAST_CALL_MS; 2]);
+    (0..6).for_each(|_| _ = rig.with_late(0..0, 0));
+    let bid_ms = rig.in_a_flood(120, PERIOD_MS - 1);
+    assert!((LAST_CALL_MS + 2 * DELTA_MS..PERIOD_MS / 2).contains(&bid_ms), "{bid_ms}");
 }
 
 #[test]
