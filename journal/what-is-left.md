@@ -11,7 +11,7 @@ The older entries that are linked here argue with four witnesses. With five, mos
 |---|---|
 | A station that is configured wrongly, and that nobody has checked, reports a wrong or old level | Forced. The swapped value is a level too, and a dead logger's file is a recording, which must replay. To refuse every unchecked station would stop those that are right: [decision](gauges-are-checked-once.md) |
 | The scorecard misses a drift, or flags a sound gauge | Forced while the lags are unknown: [case 13](limits-checked.md). The one flag in 320 trials is not forced, and [the rules that were tried](scoring-by-medians.md) did not end it |
-| A dam that was paused with all its clocks shows an old level | Choice. It looks like a dam whose sources are silent for a second. To ask the witnesses at each poll would blind it whenever none answers: [argument](wrong-answers-that-stay.md) |
+| A dam that was paused with all its clocks shows an old level | Choice, where [no hypervisor shows the pause](a-roster-endorsed-by-the-last.md#a-paused-dam). It looks like a dam whose sources are silent for a second. To ask the witnesses at each poll would blind it whenever none answers: [argument](wrong-answers-that-stay.md) |
 | A message stands until it expires, after its consumer has changed relays | Forced while the relays cannot reach each other, since CAP ends a message only by its name: [options](levels-without-reports.md#messages-that-another-relay-has-written). That a relay without a flood does not ask its peers is a choice, which saves a request a second for each reach |
 
 ## Stations
@@ -63,6 +63,7 @@ The older entries that are linked here argue with four witnesses. With five, mos
 |---|---|
 | A gate acted on a signed level that liars had moved, or on a false bound from an old voucher | [Dams act on the bracket](dams-act-on-the-bracket.md) |
 | A dam took an old level or a new datum from former or lying witnesses | [The stations answer a challenge](the-stations-answer-a-challenge.md) |
+| A dam was blind under a roster without a voucher, or beside two dead witnesses | [An endorsed roster](a-roster-endorsed-by-the-last.md) |
 | Two witnesses got two readings, a false `missed` or a fork | [Five witnesses](five-witnesses.md) |
 | Readings came out of order, and a reading that every node had lost stopped the pages | [Epochs close in order](epochs-close-in-order.md) |
 | Restored witnesses forked the log, and a reinstalled founder voted as a new one | [Every start may be a restore](every-start-may-be-a-restore.md) |
