@@ -56,7 +56,8 @@ def test_the_crest_of_an_outage_reaches_the_relay_though_the_stations_crash(tmp_
 
 
 def test_a_crest_outlasts_power_cuts_while_it_is_kept_and_once_it_is_sent(tmp_path: Path) -> None:
-    with small_basin(tmp_path, period_ms=1000) as basin, powered(basin, tmp_path) as power:
+    # A witness keeps reports only while 1 GiB is free.
+    with small_basin(tmp_path, period_ms=1000) as basin, powered(basin, tmp_path, "1500M") as power:
         level, stations = use_a_gauge(basin), ["r01-s01", "r01-s02", "r01-s03"]
         basin.up()
         basin.kill("relay1")

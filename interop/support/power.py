@@ -28,12 +28,12 @@ def _run(*argv: object) -> None:
 class Card:
     """Moves a directory onto a file system of its own, until `remove`."""
 
-    def __init__(self, directory: Path, scratch: Path):
+    def __init__(self, directory: Path, scratch: Path, size: str = CARD_SIZE):
         self.directory = directory
         self._image = scratch / f"{directory.name}.image"
         self._copy = scratch / f"{directory.name}.cut"
         options = ["-b4096", "-Elazy_itable_init=0", "-d", directory]
-        _run("/sbin/mkfs.ext4", *options, self._image, CARD_SIZE)
+        _run("/sbin/mkfs.ext4", *options, self._image, size)
         try:
             _run("mount", "-oloop", self._image, directory)
         except subprocess.CalledProcessError as error:
@@ -102,11 +102,11 @@ class Power:
 
 
 @contextlib.contextmanager
-def powered(basin: SmallBasin, scratch: Path) -> Iterator[Power]:
+def powered(basin: SmallBasin, scratch: Path, size: str = CARD_SIZE) -> Iterator[Power]:
     """Puts every node of a basin that is not up yet on a card."""
     with contextlib.ExitStack() as stack:
         cards = {}
         for directory in sorted((basin.directory / "nodes").iterdir()):
-            cards[directory.name] = Card(directory, scratch)
+            cards[directory.name] = Card(directory, scratch, size)
             stack.callback(cards[directory.name].remove)
         yield Power(basin, cards)
