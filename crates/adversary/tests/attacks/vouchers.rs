@@ -84,6 +84,25 @@ fn s8_a_roster_that_too_few_can_vouch_for_is_endorsed_and_its_endorsement_outlas
     assert_that_each_is_sent_one(&mut world, &[1, witnesses[0]]);
 }
 
+/// Without the authority's order, a dam could not tell that newcomer from one that liars have made up.
+#[test]
+#[should_panic(expected = "dams have no bracket")]
+fn known_issue_a_newcomer_that_is_the_fifteenth_station_left_gives_a_bracket() {
+    let mut world = World::signing(Plan::of(8, 5));
+    let newcomer = world.add_node(Role::Station);
+    world.order_swap(0, newcomer);
+    assert!(world.run_until(120_000, |it| it.roster().generation == 1));
+    (0..5).for_each(|id| world.crash(id));
+    let roster = world.roster().scope;
+    let sent = world.tap(move |_, message| match message {
+        Message::Voucher(voucher::Message::Endorse(_, words)) => (words.len() > 1).then_some(()),
+        Message::Voucher(voucher::Message::Signed(it)) => (it.roster == roster).then_some(()),
+        _ => None,
+    });
+    world.run_epochs(8);
+    assert!(!sent.take().is_empty(), "dams have no bracket");
+}
+
 #[test]
 fn s6_a_voucher_that_nobody_holds_is_signed_again_without_the_leader() {
     let mut world = World::signing(Plan::of(7, 4));
