@@ -50,6 +50,31 @@ fn is_of_an_epoch(message: &Message) -> bool {
 }
 
 #[test]
+fn a9_a_station_that_hears_the_time_before_a_missed_calibration_loses_none_of_its_record() {
+    let (mut world, step) = still_river();
+    let witnesses = world.founding_witnesses();
+    world.partition(&[0], &witnesses);
+    send(&mut world, vec![step]);
+    see_through(&mut world, MINUTE_MS);
+    world.run_epochs(36);
+    let (date, delay_ms) = (world.roster().from_epoch, world.charter.schedule.period_ms * 4 / 5);
+    world.intercept(move |letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Rosters(_) | Message::Welcome(_) | Message::Log(_)) if letter.to == 0 => {
+            Fate::DelayMs(delay_ms)
+        }
+        _ => Fate::Pass,
+    });
+    let sent = world.tap(|_, message| match message {
+        Message::LateReports(late) => Some(late.reports),
+        _ => None,
+    });
+    world.mend(&[0], &witnesses);
+    world.run_epochs(10);
+    let sent = Vec::from_iter(sent.take().concat().into_iter().filter(|it| it.0 >= date));
+    assert!(!sent.is_empty() && sent.iter().all(|it| it.1.level_mm == STAGE_MM + ZERO_MM));
+}
+
+#[test]
 fn o11_stations_that_have_missed_a_calibration_do_not_count() {
     for away in [3, 4] {
         let (mut world, step) = still_river();

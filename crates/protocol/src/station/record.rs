@@ -61,6 +61,8 @@ pub struct Record {
     /// The newest sample, until it is known whether its epoch has a reading.
     pending: Option<Entry>,
     sent: Option<Sent>,
+    /// The last epoch in which it was in touch, and had something to send.
+    in_touch_in: Epoch,
 }
 
 impl Record {
@@ -123,6 +125,10 @@ impl Record {
         enough: usize,
     ) -> Vec<Effect> {
         let (rosters, open) = (&view.known.rosters, view.epoch());
+        // The time can overtake a calibration that it has missed, and a level on the old scale would be lost.
+        if std::mem::replace(&mut self.in_touch_in, open) + 1 != open {
+            return Vec::new();
+        }
         let roster = rosters.at(open);
         let is_saved = |sent: &mut Sent| {
             let savers = roster.witnesses.iter().filter(|it| sent.saved_by.contains(&it.key));
