@@ -50,10 +50,28 @@ Crests did not come back in `restarts-beside-two-dead`, for two reasons. A stati
 Nothing was lost, but the record stayed on a station that might drown. While nothing is settled, a station now goes by the witnesses' time, and three witnesses' answers are enough.
 A station that has restarted meanwhile still waits for a fourth, since only a quorum can tell it which epochs it has reported.
 
+## The record under other faults
+
+Power cuts on real file systems and at each step of sending, 64 kbit/s radios, and liars that send all the late reports they may found no fault.
+A station that had missed a calibration did lose data. The witnesses' time is urgent and rosters are not, so it could sign its 12 oldest entries on the old scale, and the witnesses dropped them.
+It now signs only in its second epoch in touch. A roster that is held up for longer than a period can still cost those 12 entries.
+
 ## A paused dam
 
 A dam whose kernel's clocks stood still cannot tell a pause from a second of silence. A hypervisor can: its hardware clock usually follows the host's, and VMClock counts restores and migrations.
 The dam adds what they show to its wall clock, so the rule for a jump of that clock does the rest. Both were tested only with files in the devices' place.
+
+## What the scenes show
+
+Each ran once with a period of 4 s, three at a time on two cores. No level was wrong, and no deadline lacked a bracket or a level.
+
+| Scene | Deadlines without a bracket before | Now |
+|---|--:|--:|
+| `unsigned-calibration` | 82 of 209 | 0 of 209 |
+| `unsigned-swap` | 113 of 234 | 0 of 224 |
+| `restarts-beside-two-dead` | 53 of 201 | 0 of 201 |
+
+The last also lacked 10 of 20 crests until the record was mended, and then none. `healthy`, `silent`, `near`, `equivocating` and `two-witnesses-dead` had no breach either.
 
 ## What is left
 

@@ -29,7 +29,7 @@ In three polls the rate of rise was still that of a level that had just expired,
 
 ## What did not
 
-No run gave a wrong level. These left a gate without one, though 15 honest reports arrived:
+No run gave a wrong level, and all four cases have [since been mended](a-roster-endorsed-by-the-last.md). These left a gate without one, though 15 honest reports arrived:
 
 | Scene | Deadlines without a bracket in the honest range | Cause |
 |---|--:|---|
