@@ -32,22 +32,22 @@ tests:
           - exp_labels: { severity: page }
             exp_annotations: { summary: "Witnesses down: 1. A reach stops when it loses two of its five." }
 
-  - name: a busy witness gets a ticket, and one that keeps shedding a page
+  - name: a busy witness gets a ticket, and one that keeps parking a page
     interval: 1m
     input_series:
       - { series: 'basin_worker_threads{job="basin-witness",instance="w1"}', values: "8x20" }
       - { series: 'basin_worker_threads{job="basin-witness",instance="w2"}', values: "8x20" }
       - { series: 'basin_worker_busy_seconds_total{job="basin-witness",instance="w1"}', values: "0+360x20" }
       - { series: 'basin_worker_busy_seconds_total{job="basin-witness",instance="w2"}', values: "0+240x20" }
-      - { series: 'basin_shed_epochs_total{job="basin-witness",reach="r01",instance="w1"}', values: "0+6x20" }
-      - { series: 'basin_shed_epochs_total{job="basin-witness",reach="r02",instance="w1"}', values: "0+6x20" }
-      - { series: 'basin_shed_epochs_total{job="basin-witness",reach="r01",instance="w2"}', values: "0 0 0 0 1x16" }
+      - { series: 'basin_parked_epochs_total{job="basin-witness",reach="r01",instance="w1"}', values: "0+6x20" }
+      - { series: 'basin_parked_epochs_total{job="basin-witness",reach="r02",instance="w1"}', values: "0+6x20" }
+      - { series: 'basin_parked_epochs_total{job="basin-witness",reach="r01",instance="w2"}', values: "0 0 0 0 1x16" }
     alert_rule_test:
       - eval_time: 4m
         alertname: BasinWitnessOverloaded
         exp_alerts:
           - exp_labels: { instance: w1, severity: page }
-            exp_annotations: { summary: "w1 lacks CPU, and sheds epochs of 2 reaches." }
+            exp_annotations: { summary: "w1 is overloaded, and parks 2 reaches." }
       - eval_time: 20m
         alertname: BasinWitnessBusy
         exp_alerts:

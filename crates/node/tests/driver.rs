@@ -38,8 +38,7 @@ struct Puppet {
 impl Machine for Puppet {
     fn handle(&mut self, now: Now, event: Event, _: &dyn Ledger) -> Vec<Action> {
         // The server asks about the present whenever it likes, and the script has no part in that.
-        let is_the_pools = matches!(event, Event::Postpone(_) | Event::Resume);
-        if !is_the_pools && !matches!(event, Event::Wake | Event::Asked(_) | Event::Vitals(_)) {
+        if !matches!(event, Event::Wake | Event::Asked(_) | Event::Vitals(_)) {
             self.events.send(event).ok();
             return Vec::new();
         }
@@ -214,6 +213,8 @@ impl Basin {
 
     fn configure_witness(&self) {
         let config = WitnessConfig {
+            reaches_feeding_dams: Vec::new(),
+            max_served_reaches: None,
             relays: Vec::new(),
             name: "w".into(),
             peer: self.witness.peer.clone(),

@@ -36,7 +36,7 @@ impl Needs {
         match message {
             Message::ToStation(message) => Self::to_station(message),
             Message::ToWitness(message) => Self::to_witness(message),
-            Message::IsIt(_) | Message::Only { .. } => Self::Nothing,
+            Message::IsIt(_) | Message::Only { .. } | Message::Parked { .. } => Self::Nothing,
             // The signers of a reading have saved its permit (S4).
             Message::History(history::Message::News(Outcomes { settled, pages, .. }))
                 if settled.is_empty() && pages.is_empty() =>

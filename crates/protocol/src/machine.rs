@@ -57,12 +57,27 @@ pub trait Machine {
         false
     }
 
+    /// A driver asks again after every event.
+    fn outlook(&self) -> Outlook {
+        Outlook::default()
+    }
+
     fn status(&self) -> Status;
 
     /// A status that may lack the metrics, documents, confirmations and evidence, which are costly.
     fn summary(&self) -> Status {
         self.status()
     }
+}
+
+/// What a driver needs to know for parking (L2, L3).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Outlook {
+    /// This witness has parked the reach, or so many of this station's have that it cannot sign.
+    pub is_parked: bool,
+    pub is_in_flood: bool,
+    /// The last epoch, or the open one, had its reading in time.
+    pub is_on_time: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -146,10 +161,8 @@ pub enum Event {
     Installed(Option<u8>),
     /// Due in the middle of each epoch. A machine that gets none does no work for [`health`](crate::health).
     Vitals(Box<Vitals>),
-    /// L1: a witness has no time for this epoch yet. It gives up any that was postponed before.
-    Postpone(Epoch),
-    /// L1: it has time for the postponed epoch now.
-    Resume,
+    /// L2: a witness has no room for this reach from now on, or has again.
+    Park(bool),
 }
 
 #[derive(Clone)]

@@ -50,6 +50,39 @@ pub fn harmless(text: &str, most: usize) -> String {
     text.chars().take(most).map(plain).collect()
 }
 
+/// What an overloaded witness lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Means {
+    Cpu,
+    Link,
+    Disk,
+    /// Its operator has limited the reaches that it serves at once.
+    Places,
+}
+
+impl Means {
+    /// As a metric's label.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Cpu => "cpu",
+            Self::Link => "link",
+            Self::Disk => "disk",
+            Self::Places => "places",
+        }
+    }
+}
+
+impl fmt::Display for Means {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Cpu => "CPU",
+            Self::Link => "room on its link",
+            Self::Disk => "time on its disk",
+            Self::Places => "places under `max_served_reaches`",
+        })
+    }
+}
+
 /// A condition that needs an operator. The order of the variants is part of the wire format.
 #[derive(
     Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error,
@@ -96,8 +129,8 @@ pub enum Warning {
     Stopped { reach: ReachId, why: Detail },
     #[error("this node has left and destroyed its identity: it only serves its archive")]
     Departed,
-    #[error("this witness is overloaded, and sheds epochs: see docs/runbooks/overload.md")]
-    Overloaded,
+    #[error("this witness has parked the reach, for lack of {0}: see docs/runbooks/overload.md")]
+    Parked(Means),
 
     #[error(
         "a key is pinned here, but no witness has shown its founding. If the reach is being \
@@ -269,7 +302,7 @@ impl Warning {
             ClockJumped { .. } | ClockBehind | ClockAhead => Code::Clock,
             OtherCharter(_) | BadCharter(_) => Code::Charter,
             Unopened(_) | Stopped { .. } | Departed => Code::NotServing,
-            Overloaded => Code::Overloaded,
+            Parked(_) => Code::Overloaded,
             PinnedKeyUnfounded | FoundingUnproved | KeyUnproved | KeyRefused(_) => Code::Key,
             NoShare | Unerased(_) | SharingsFail(_) | NotRebuildable | FewShares { .. } => {
                 Code::Shares

@@ -27,6 +27,9 @@ pub fn knock_interval(period: Duration, stays_in_reach: bool) -> Duration {
     (period * 6 / 5).min(if stays_in_reach { IN_REACH } else { LONGEST })
 }
 
+/// L2: nothing else is sent in a parked reach. A NAT keeps its mapping for 30 s, and so does a listener.
+pub const PARKED_KNOCK_INTERVAL: Duration = Duration::from_secs(20);
+
 pub struct Path {
     id: Id,
     address: SocketAddr,

@@ -182,6 +182,10 @@ impl Machine for Liar {
         self.plot.honest_self.wake_at_ms().min(self.plot.wake_at_ms())
     }
 
+    fn outlook(&self) -> basin_protocol::machine::Outlook {
+        self.plot.honest_self.outlook()
+    }
+
     fn status(&self) -> Status {
         let mut status = self.plot.honest_self.status();
         status.metrics.extend(self.plot.counters());

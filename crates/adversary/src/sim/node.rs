@@ -150,8 +150,13 @@ impl Node {
         self.process.is_some()
     }
 
+    /// A witness that has parked the reach counts as paused (L2).
     pub fn is_paused(&self) -> bool {
-        self.process.as_ref().is_some_and(|process| process.backlog.is_some())
+        let has_parked =
+            |it: &Process| self.role == Role::Witness && it.machine.outlook().is_parked;
+        self.process
+            .as_ref()
+            .is_some_and(|process| process.backlog.is_some() || has_parked(process))
     }
 
     /// `None` while it is down.

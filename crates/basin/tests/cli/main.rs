@@ -19,6 +19,7 @@ mod misleading;
 mod moves;
 mod operators;
 mod own_files;
+mod parking;
 mod readings;
 mod rebuilding;
 mod recovering;

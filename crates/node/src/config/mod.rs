@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use crate::{Home, files};
 use anyhow::{Context, Result, ensure};
+use basin_reading::ReachId;
 use jiff::{Span, SpanRelativeTo};
 use rustls::pki_types::DnsName;
 use serde::de::DeserializeOwned;
@@ -86,6 +87,14 @@ pub struct WitnessConfig {
     /// signed for those, and without any it deletes none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub relays: Vec<String>,
+    /// In an overload it serves these next after the reaches in flood. Every witness needs the same list.
+    #[serde(default, skip_serializing_if = "Vec::is_empty", with = "text::reaches")]
+    pub reaches_feeding_dams: Vec<ReachId>,
+    // Gains a limit on the traffic or the CPU that a witness uses. Off, since a witness finds its own limit. Set it
+    // on a metered link or a shared machine (journal/parking-whole-reaches.md).
+    /// It serves no more at once, and parks the rest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_served_reaches: Option<NonZeroU32>,
     pub identity: PathBuf,
     pub data_dir: PathBuf,
     #[serde(default, skip_serializing_if = "Option::is_none")]

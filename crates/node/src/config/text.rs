@@ -51,6 +51,19 @@ pub mod node_key {
     }
 }
 
+pub mod reaches {
+    use super::*;
+
+    pub fn serialize<S: Serializer>(reaches: &[ReachId], out: S) -> Result<S::Ok, S::Error> {
+        out.collect_seq(reaches.iter().map(ToString::to_string))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<ReachId>, D::Error> {
+        let names = Vec::<String>::deserialize(input)?;
+        names.iter().map(|it| it.parse().map_err(D::Error::custom)).collect()
+    }
+}
+
 pub mod reach {
     use super::*;
 

@@ -23,7 +23,8 @@ use crate::config::opener::RETRY;
 use crate::confirmation::Confirmations;
 use crate::driver::{Driver, Gauge, Mail, Reach, Seeking, on_a_disk_thread};
 use crate::network::Links;
-use crate::pool::{Needs, Task, Turn};
+use crate::parking::Seat;
+use crate::pool::{Needs, Standing, Task, Turn};
 use crate::sensor::Sensor;
 use crate::store::Disk;
 use crate::{clock, lock};
@@ -134,7 +135,7 @@ impl<'a> ReachTask<'a> {
             urgent_at: retry_at.unwrap_or_else(|| Instant::now() + RETRY),
             lets_packets_gather: true,
             bulk_at: None,
-            postponed: None,
+            standing: Standing::Served,
             founding: None,
         }
     }
@@ -149,7 +150,9 @@ impl<'a> ReachTask<'a> {
             self.seeking.iter_mut().for_each(Seeking::wait_for_the_relays);
         }
         let setup = Setup { now: clock::now(), ..setup };
-        let reach = Reach::new(&hooks.machine, setup, disk, gauge, links.clone(), ringer);
+        let mut reach = Reach::new(&hooks.machine, setup, disk, gauge, links.clone(), ringer);
+        let seat = |parking| Seat::new(parking, archive.reach(), archive.schedule(), ringer);
+        reach.seat = plan.parking.as_ref().map(seat);
         let confirmations =
             (plan.role == Role::Witness).then(|| Confirmations::open(&plan.dir_of(rosters)));
         Driver::start(reach, links, mail, confirmations).map(Box::new)
@@ -179,6 +182,7 @@ impl<'a> ReachTask<'a> {
             return Ok(Some(Needs { urgent_at: Instant::now() + LOOK_EVERY, ..self.rest() }));
         }
         let mut needs = driver.turn(turn, has_packets)?;
+        self.node.plan.parking.iter().for_each(|it| it.review(self.node.scheduler));
         needs.bulk_at.take_if(|_| waits);
         self.seeking.iter_mut().for_each(Seeking::review);
         // The first thread then looks whether any reach still needs this witness (R4).

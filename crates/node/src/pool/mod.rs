@@ -29,7 +29,7 @@ use rustix::time::{
 use self::crew::Crew;
 pub use self::crew::LONGEST_WAIT;
 use self::queue::Queue;
-pub use self::queue::{Id, Needs, Postponed, Turn};
+pub use self::queue::{Id, Needs, Standing, Turn, Usage};
 use crate::lock;
 use crate::mail::Ringer;
 
@@ -116,6 +116,11 @@ impl Scheduler {
         lock(&self.state).is_ending
     }
 
+    /// Since the last call.
+    pub fn take_usage(&self) -> Usage {
+        std::mem::take(&mut lock(&self.state).queue.usage)
+    }
+
     pub fn metrics(&self) -> [Sample; 2] {
         [
             Sample::new("basin_worker_threads", self.threads),
@@ -131,7 +136,7 @@ impl Scheduler {
 
     /// Sees to it that a sleeping thread wakes for the next turn, however long this one stays away.
     fn leave_to_sleepers(&self, mut state: MutexGuard<State>, now: Instant) {
-        let next_at = if state.is_ending { Some(now) } else { state.queue.next_at(now) };
+        let next_at = if state.is_ending { Some(now) } else { state.queue.next_at() };
         // Neither call can fail on a descriptor of its own.
         match next_at.filter(|_| state.sleepers > 0) {
             Some(at) if at <= now => {
@@ -153,12 +158,13 @@ impl Scheduler {
         &self,
         thread: Pid,
         events: &mut Vec<Event>,
+        awake_since: &mut Instant,
     ) -> io::Result<Option<(Id, Turn, bool)>> {
         let mut state = lock(&self.state);
         while !state.is_ending {
             // Even with work at hand it looks at the sockets, where something more urgent may wait.
             let now = Instant::now();
-            let sleeps = state.queue.next_at(now).is_none_or(|at| now < at);
+            let sleeps = state.queue.next_at().is_none_or(|at| now < at);
             state.sleepers += u32::from(sleeps);
             if sleeps {
                 self.leave_to_sleepers(state, now)
@@ -173,6 +179,7 @@ impl Scheduler {
             state = lock(&self.state);
             state.sleepers -= u32::from(sleeps);
             let now = Instant::now();
+            *awake_since = if sleeps { now } else { *awake_since };
             events.drain(..).for_each(|event| state.note(event.data.u64(), now));
             if let Some((id, turn)) = state.queue.take(now) {
                 state.crew.begin_turn(id, thread, now);
@@ -232,8 +239,10 @@ impl<'a, T: Task> Pool<'a, T> {
     pub fn work(&self) -> Result<Exit> {
         let (thread, mut exit) = (gettid(), Exit::NodeEnded);
         let (scheduler, mut events) = (self.scheduler, Vec::with_capacity(EVENTS_AT_ONCE));
-        while let Some((id, turn, has_packets)) =
-            scheduler.next_turn(thread, &mut events).context("cannot wait for the sockets")?
+        let mut awake_since = Instant::now();
+        while let Some((id, turn, has_packets)) = scheduler
+            .next_turn(thread, &mut events, &mut awake_since)
+            .context("cannot wait for the sockets")?
         {
             let began = Instant::now();
             // The node may have ended since the turn was given, and another thread closed the task.
@@ -251,6 +260,8 @@ impl<'a, T: Task> Pool<'a, T> {
             let (now, mut state) = (Instant::now(), lock(&scheduler.state));
             state.has_packets[id] |= is_unwatched;
             state.busy += now - began;
+            let awake = now - std::mem::replace(&mut awake_since, now);
+            state.queue.usage.busy += if turn.is_bulk { Duration::ZERO } else { awake };
             state.queue.finish(id, turn, now - began, needs, now);
             if !state.crew.end_turn(id, scheduler.threads) && !state.is_ending {
                 scheduler.leave_to_sleepers(state, now);

@@ -1,13 +1,12 @@
-//! Which reach gets the next free thread (L1 to L3). It owns no clock, so its tests need no real time.
+//! Which reach gets the next free thread (L1). It owns no clock, so its tests need no real time.
 //!
-//! Epochs that have begun go first, then the beginning of others, and bulk work last. An overloaded
-//! witness therefore finishes what it begins, and begins only as much as it can finish. Serving all
-//! reaches by their deadlines would make each of them late.
+//! The epochs of reaches in flood go first, then those of the others, and bulk work last. So a flood is served
+//! even in the few seconds that an overloaded witness needs to park the reaches for which it has no room.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use basin_reading::{Epoch, ReachId};
+use basin_reading::ReachId;
 
 /// Bulk work goes ahead of everything for one part in so many of the threads' time.
 const BULK_PARTS: u32 = 8;
@@ -17,8 +16,6 @@ const SHARES: u32 = 2;
 const SAVINGS: Duration = Duration::from_secs(20);
 /// A longer turn was not costly but unlucky: the process or the machine was stopped.
 const LONGEST_TURN: Duration = Duration::from_millis(200);
-/// A stuck reach's urgent work gives way for so long. Its peers hang up only after four times as much.
-const STUCK_WAIT: Duration = Duration::from_secs(1);
 
 /// A reach's number in the queue.
 pub type Id = usize;
@@ -31,49 +28,36 @@ pub struct Needs {
     /// No packet does then: the next turn reads the socket unasked.
     pub lets_packets_gather: bool,
     pub bulk_at: Option<Instant>,
-    pub postponed: Option<Postponed>,
+    pub standing: Standing,
     /// Set for a reach without a key. It has no epoch to be late for, so all its work counts as bulk.
     pub founding: Option<ReachId>,
 }
 
-/// An epoch that waits to be begun.
-#[derive(Clone, Copy, Debug)]
-pub struct Postponed {
-    rank: u64,
-    /// From then on it is unlikely to be on time, and goes behind those that may be.
-    late_at: Instant,
-    /// The epoch before was shed, and its urgent work was late too. A reach that signs nothing has more
-    /// of that than one that signs, so it could keep every epoch from being begun, for good.
-    pub is_stuck: bool,
-}
-
-impl Postponed {
-    /// L2: all witnesses rank the reaches alike, so that a quorum of them work on the same epochs.
-    /// The rank is the fraction of a multiple of the golden ratio. Those spread most evenly, both over
-    /// neighbouring reaches and over one reach's epochs.
-    pub fn new(reach: ReachId, epoch: Epoch, late_at: Instant) -> Self {
-        const GOLDEN_FRACTION: u64 = 0x9e37_79b9_7f4a_7c15;
-        let rank = epoch.wrapping_add(reach.0.into()).wrapping_mul(GOLDEN_FRACTION);
-        Self { rank, late_at, is_stuck: false }
-    }
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    InFlood,
+    Served,
+    /// It needs almost no time, so the others' shares are reckoned without it.
+    Parked,
 }
 
 /// What a reach may do in one turn, besides its urgent work.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Turn {
-    pub may_begin: bool,
     pub may_do_bulk: bool,
-    /// How long its urgent work has waited for a thread.
-    pub waited: Duration,
-    /// Set if the turn has gone ahead of another reach's, and so must be paid for.
-    paid_as: Option<Kind>,
+    /// It was given for bulk work alone.
+    pub is_bulk: bool,
+    /// It has gone ahead of another reach's, and so must be paid for.
+    is_paid: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Kind {
-    Urgent,
-    Begin,
-    Bulk,
+/// What the epochs have taken of the threads.
+#[derive(Default)]
+pub struct Usage {
+    pub busy: Duration,
+    /// The urgent turns of reaches within their shares, and how long those waited for a thread in all.
+    pub turns: u32,
+    pub waited: Duration,
 }
 
 struct Entry {
@@ -82,7 +66,6 @@ struct Entry {
     is_running: bool,
     /// When something first came for it during its turn.
     rung_at: Option<Instant>,
-    is_late: bool,
     /// From when it is within its shares again, for its epochs and for its bulk work.
     solvent_at: Instant,
     bulk_solvent_at: Instant,
@@ -116,16 +99,18 @@ pub struct Queue {
     entries: Vec<Entry>,
     urgent: Line,
     bulk: Line,
-    /// By whether the epoch is late, and then by its rank.
-    postponed: BTreeSet<(bool, u64, Id)>,
+    /// Those of `urgent.solvent` that are in flood.
+    floods: BTreeSet<(Instant, Id)>,
+    parked: u32,
+    pub usage: Usage,
     /// From when bulk work may go ahead again.
     bulk_ahead_at: Instant,
 }
 
 impl Queue {
     pub fn new(threads: u32, now: Instant) -> Self {
-        let (urgent, bulk, postponed) = Default::default();
-        Self { threads, entries: Vec::new(), urgent, bulk, postponed, bulk_ahead_at: now }
+        let (entries, urgent, bulk, floods, parked, usage) = Default::default();
+        Self { threads, entries, urgent, bulk, floods, parked, usage, bulk_ahead_at: now }
     }
 
     /// A new reach, which gets no turn before [`Queue::put_back`].
@@ -136,12 +121,11 @@ impl Queue {
                 urgent_at: now,
                 lets_packets_gather: false,
                 bulk_at: None,
-                postponed: None,
+                standing: Standing::Served,
                 founding: None,
             },
             is_running: true,
             rung_at: None,
-            is_late: false,
             solvent_at,
             bulk_solvent_at: solvent_at,
         });
@@ -154,49 +138,44 @@ impl Queue {
         if entry.is_running {
             entry.rung_at.get_or_insert(now);
         } else if now < entry.needs.urgent_at {
-            self.change(id, |entry| entry.needs.urgent_at = now);
+            self.set_waiting(id, false);
+            self.entries[id].needs.urgent_at = now;
+            self.set_waiting(id, true);
         }
     }
 
     /// From when [`Queue::take`] will give a turn.
-    pub fn next_at(&self, now: Instant) -> Option<Instant> {
+    pub fn next_at(&self) -> Option<Instant> {
         let firsts = [&self.urgent, &self.bulk].map(|line| line.all.first().map(|(at, _)| *at));
-        firsts.into_iter().chain([self.postponed.first().map(|_| now)]).flatten().min()
+        firsts.into_iter().flatten().min()
     }
 
     /// The next turn. The reach gets no other before [`Queue::finish`].
     pub fn take(&mut self, now: Instant) -> Option<(Id, Turn)> {
-        let (id, kind, has_precedence) = self.choose(now)?;
+        let (id, is_bulk, has_precedence) = self.choose(now)?;
         self.set_waiting(id, false);
-        let is_alone = self.next_at(now).is_none_or(|at| now < at);
-        let turn = Turn {
-            may_begin: is_alone || kind == Kind::Begin,
-            may_do_bulk: is_alone || kind == Kind::Bulk,
-            waited: now.saturating_duration_since(self.entries[id].needs.urgent_at),
-            paid_as: (has_precedence && !is_alone).then_some(kind),
-        };
-        Some((id, turn))
+        if has_precedence && !is_bulk {
+            let Entry { needs, solvent_at, .. } = self.entries[id];
+            self.usage.waited += now.saturating_duration_since(needs.urgent_at.max(solvent_at));
+            self.usage.turns = self.usage.turns.saturating_add(1);
+        }
+        let is_alone = self.next_at().is_none_or(|at| now < at);
+        let is_paid = has_precedence && !is_alone;
+        Some((id, Turn { may_do_bulk: is_alone || is_bulk, is_bulk, is_paid }))
     }
 
-    /// A reach that has spent its shares gets only time that no other needs for an epoch (L3).
-    fn choose(&mut self, now: Instant) -> Option<(Id, Kind, bool)> {
-        while let Some(&(false, _, id)) = self.postponed.first()
-            && let Entry { needs, solvent_at, .. } = self.entries[id]
-            && (now < solvent_at || needs.postponed.is_some_and(|it| it.late_at <= now))
-        {
-            self.change(id, |entry| entry.is_late = true);
-        }
-        let postponed = |is_late| self.postponed.first().filter(|it| it.0 == is_late);
+    /// Whose turn it is, whether for bulk work, and whether it is within its shares. A reach that has spent
+    /// those gets only time that no other needs for an epoch.
+    fn choose(&self, now: Instant) -> Option<(Id, bool, bool)> {
         let bulk_ahead = first_due(&self.bulk.solvent, now).filter(|_| self.bulk_ahead_at <= now);
         let candidates = [
-            (bulk_ahead, Kind::Bulk, true),
-            (first_due(&self.urgent.solvent, now), Kind::Urgent, true),
-            (postponed(false).map(|it| it.2), Kind::Begin, true),
-            (first_due(&self.urgent.all, now), Kind::Urgent, false),
-            (postponed(true).map(|it| it.2), Kind::Begin, false),
+            (bulk_ahead, true, true),
+            (first_due(&self.floods, now), false, true),
+            (first_due(&self.urgent.solvent, now), false, true),
+            (first_due(&self.urgent.all, now), false, false),
         ];
-        let first = candidates.into_iter().find_map(|(id, kind, ahead)| Some((id?, kind, ahead)));
-        first.or_else(|| Some((self.next_in_spare_time(now)?, Kind::Bulk, false)))
+        let first = candidates.into_iter().find_map(|(id, bulk, ahead)| Some((id?, bulk, ahead)));
+        first.or_else(|| Some((self.next_in_spare_time(now)?, true, false)))
     }
 
     /// Foundings come last, and one after another. A slow one is repeated, and costs all the more, so a
@@ -209,18 +188,18 @@ impl Queue {
     /// Ends a turn that took so long by the wall clock, which also counts a processor that is shared.
     pub fn finish(&mut self, id: Id, turn: Turn, took: Duration, mut needs: Needs, now: Instant) {
         let took = took.min(LONGEST_TURN);
-        let price = took * self.entries.len() as u32 / (self.threads * SHARES);
+        let price = took * (self.entries.len() as u32 - self.parked) / (self.threads * SHARES);
         let pay = |at: &mut Instant| *at = now.checked_sub(SAVINGS).unwrap_or(now).max(*at) + price;
         let entry = &mut self.entries[id];
-        match turn.paid_as {
-            Some(Kind::Urgent | Kind::Begin) => pay(&mut entry.solvent_at),
-            Some(Kind::Bulk) => {
-                pay(&mut entry.bulk_solvent_at);
-                self.bulk_ahead_at =
-                    self.bulk_ahead_at.max(now - took) + took * BULK_PARTS / self.threads;
-            }
-            None => {}
+        if turn.is_paid && turn.is_bulk {
+            pay(&mut entry.bulk_solvent_at);
+            self.bulk_ahead_at =
+                self.bulk_ahead_at.max(now - took) + took * BULK_PARTS / self.threads;
+        } else if turn.is_paid {
+            pay(&mut entry.solvent_at);
         }
+        self.parked += u32::from(needs.standing == Standing::Parked);
+        self.parked -= u32::from(entry.needs.standing == Standing::Parked);
         // Work that is left over joins the end of its line. Bulk work that had no part keeps its place.
         let since = entry.needs.bulk_at.filter(|_| !turn.may_do_bulk).map_or(now, |at| at.min(now));
         needs.bulk_at = needs.bulk_at.map(|at| if at <= now { since } else { at });
@@ -234,33 +213,22 @@ impl Queue {
         let entry = &mut self.entries[id];
         let rung_at = entry.rung_at.take();
         entry.needs.urgent_at = rung_at.into_iter().fold(entry.needs.urgent_at, Instant::min);
-        entry.is_late = false;
-        self.set_waiting(id, true);
-    }
-
-    fn change(&mut self, id: Id, change: impl FnOnce(&mut Entry)) {
-        self.set_waiting(id, false);
-        change(&mut self.entries[id]);
         self.set_waiting(id, true);
     }
 
     fn set_waiting(&mut self, id: Id, is_waiting: bool) {
         let entry = &mut self.entries[id];
         entry.is_running = !is_waiting;
-        let Needs { urgent_at, mut bulk_at, founding, postponed, .. } = entry.needs;
-        let wait =
-            if postponed.is_some_and(|it| it.is_stuck) { STUCK_WAIT } else { Duration::ZERO };
+        let Needs { urgent_at, mut bulk_at, founding, standing, .. } = entry.needs;
         match founding {
             Some(_) => bulk_at = Some(bulk_at.map_or(urgent_at, |at| at.min(urgent_at))),
-            None => {
-                self.urgent.set(id, urgent_at, entry.solvent_at.max(urgent_at + wait), is_waiting)
-            }
+            None => self.urgent.set(id, urgent_at, entry.solvent_at, is_waiting),
+        }
+        if standing == Standing::InFlood {
+            set_member(&mut self.floods, (urgent_at.max(entry.solvent_at), id), is_waiting);
         }
         if let Some(at) = bulk_at {
             self.bulk.set(id, at, entry.bulk_solvent_at, is_waiting);
-        }
-        if let Some(Postponed { rank, .. }) = postponed {
-            set_member(&mut self.postponed, (entry.is_late, rank, id), is_waiting);
         }
     }
 }

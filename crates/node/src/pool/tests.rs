@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use basin_reading::ReachId;
 
-use super::queue::{Id, Needs, Postponed, Queue, Turn};
+use super::queue::{Id, Needs, Queue, Standing, Turn};
 use super::{Exit, Pool, Scheduler, Task};
 
 const PERIOD_MS: u64 = 5000;
@@ -27,7 +27,6 @@ const FULL_STEP_MS: u64 = PERIOD_MS / (REACHES * STEPS) as u64;
 #[derive(Clone, Default)]
 struct Part {
     epoch: u64,
-    has_begun: bool,
     /// When it finished each step of that epoch.
     steps_ms: Vec<u64>,
 }
@@ -47,6 +46,8 @@ struct Model {
     /// These reaches never run out of urgent work, or of bulk work.
     flooded: Range<Id>,
     resharing: Range<Id>,
+    /// These rivers are in flood.
+    rising: Range<Id>,
     bulk_turns: Vec<u64>,
     /// When a message reaches the witnesses, and its reach.
     arrivals: BTreeSet<(u64, Id)>,
@@ -69,9 +70,20 @@ impl Model {
             Witness { queue, parts: vec![Part::default(); REACHES], running: None }
         };
         let (witnesses, bulk_turns) = ((0..4).map(witness).collect(), vec![0; REACHES]);
-        let (flooded, resharing, arrivals, signed) = Default::default();
+        let (flooded, resharing, rising, arrivals, signed) = Default::default();
         let now_ms = PERIOD_MS;
-        Self { start, now_ms, witnesses, step_ms, flooded, resharing, bulk_turns, arrivals, signed }
+        Self {
+            start,
+            now_ms,
+            witnesses,
+            step_ms,
+            flooded,
+            resharing,
+            rising,
+            bulk_turns,
+            arrivals,
+            signed,
+        }
     }
 
     fn at(&self, time_ms: u64) -> Instant {
@@ -99,9 +111,9 @@ impl Model {
     }
 
     fn can_step(&self, seat: usize, id: Id) -> bool {
-        let Part { epoch, has_begun, ref steps_ms } = self.witnesses[seat].parts[id];
+        let Part { epoch, ref steps_ms } = self.witnesses[seat].parts[id];
         let is_heard = |last| self.has_a_quorum(id, epoch, last, self.now_ms - HOP_MS);
-        has_begun && steps_ms.len() < STEPS && steps_ms.len().checked_sub(1).is_none_or(is_heard)
+        steps_ms.len() < STEPS && steps_ms.len().checked_sub(1).is_none_or(is_heard)
     }
 
     fn take(&mut self, seat: usize) {
@@ -112,7 +124,6 @@ impl Model {
         if part.epoch < epoch {
             *part = Part { epoch, ..Part::default() };
         }
-        part.has_begun |= turn.may_begin;
         let (steps, does_bulk) =
             (self.can_step(seat, id), turn.may_do_bulk && self.resharing.contains(&id));
         self.bulk_turns[id] += u64::from(does_bulk && seat == 0);
@@ -134,9 +145,8 @@ impl Model {
     fn finish(&mut self, seat: usize) {
         let ended = self.witnesses[seat].running.take_if(|it| it.2.end <= self.now_ms);
         let Some((id, turn, times_ms)) = ended else { return };
-        let (now, Part { epoch, has_begun, .. }) =
+        let (now, Part { epoch, .. }) =
             (self.at(self.now_ms), self.witnesses[seat].parts[id].clone());
-        let late_at = self.at(tick_ms(id, epoch) + PERIOD_MS / 2);
         let needs = Needs {
             lets_packets_gather: false,
             urgent_at: match self.can_step(seat, id) || self.flooded.contains(&id) {
@@ -144,7 +154,7 @@ impl Model {
                 false => self.at(tick_ms(id, epoch + 1)),
             },
             bulk_at: self.resharing.contains(&id).then_some(now),
-            postponed: (!has_begun).then(|| Postponed::new(ReachId(id as u16), epoch, late_at)),
+            standing: if self.rising.contains(&id) { Standing::InFlood } else { Standing::Served },
             founding: None,
         };
         let took = now - self.at(times_ms.start);
@@ -159,24 +169,16 @@ impl Model {
 }
 
 #[test]
-fn l1_l2_at_twice_their_capacity_witnesses_sign_nearly_half_starve_no_reach_and_recover_at_once() {
-    let step_ms = 2 * FULL_STEP_MS;
-    for speeds in [[step_ms; 4], [step_ms - 3, step_ms - 1, step_ms, 2 * step_ms]] {
-        let mut model = Model::new(speeds);
-        model.run_through(12);
-        let percent = model.percent_signed(0..REACHES, 2..13);
-        assert!(percent >= 45, "{percent}% with {speeds:?}");
-        for (id, first) in (0..REACHES).flat_map(|id| (2..9).map(move |first| (id, first))) {
-            assert!(model.percent_signed(id..id + 1, first..first + 5) > 0, "reach {id} starves");
-        }
-        model.step_ms = [FULL_STEP_MS - 1; 4];
-        model.run_through(16);
-        assert_eq!(model.percent_signed(0..REACHES, 15..17), 100);
-    }
+fn l1_at_twice_their_capacity_witnesses_sign_every_epoch_of_a_flood_before_anything_is_parked() {
+    let mut model = Model::new([2 * FULL_STEP_MS; 4]);
+    model.rising = 0..REACHES / 10;
+    model.run_through(6);
+    assert_eq!(model.percent_signed(model.rising.clone(), 2..7), 100);
+    assert!(model.percent_signed(REACHES / 10..REACHES, 2..7) < 60);
 }
 
 #[test]
-fn l3_floods_in_some_reaches_have_no_other_shed() {
+fn l1_floods_of_packets_in_some_reaches_cost_no_other_an_epoch() {
     let mut model = Model::new([FULL_STEP_MS - 1; 4]);
     (model.flooded, model.resharing) = (0..10, 0..10);
     model.run_through(8);
@@ -189,11 +191,12 @@ fn l1_ceremonies_in_every_reach_cost_no_epoch_and_none_starves_in_an_overload() 
     model.resharing = 0..REACHES;
     model.run_through(4);
     assert_eq!(model.percent_signed(0..REACHES, 2..5), 100);
-    model.step_ms = [3 * FULL_STEP_MS; 4];
+    // Half of the reaches never run out of urgent work.
+    (model.flooded, model.resharing) = (0..REACHES / 2, 0..REACHES / 2);
     model.run_through(6);
     model.bulk_turns.fill(0);
     model.run_through(8);
-    assert!(!model.bulk_turns.contains(&0));
+    assert!(!model.bulk_turns[..REACHES / 2].contains(&0));
 }
 
 #[test]
@@ -212,44 +215,12 @@ fn l1_foundings_go_by_their_reaches_numbers_and_the_last_still_gets_turns() {
             lets_packets_gather: false,
             urgent_at: now,
             bulk_at: None,
-            postponed: None,
+            standing: Standing::Served,
             founding,
         };
         queue.finish(id, turn, took, needs, now);
     }
     assert!(turns[9] > 600 && turns.iter().all(|it| *it >= 8), "{turns:?}");
-}
-
-/// The turns in two seconds that begin an epoch, of eight, and those of a reach whose epoch is half over.
-/// Every reach that waits has endless urgent work.
-fn turns_among_busy_reaches(is_stuck: bool) -> (usize, usize) {
-    let (mut now, took) = (Instant::now(), Duration::from_millis(10));
-    let (mut queue, mut begun, mut of_the_late) = (Queue::new(1, now), 0, 0);
-    let mut waiting = Vec::from_iter((0..9).map(|id| {
-        let late_at = now + Duration::from_secs(if id == 0 { 0 } else { 60 });
-        queue.add(now);
-        queue.put_back(id);
-        let mut postponed = Postponed::new(ReachId(id as u16), 1, late_at);
-        postponed.is_stuck = is_stuck;
-        Some(postponed)
-    }));
-    for _ in 0..200 {
-        let (id, turn) = queue.take(now).unwrap();
-        now += took;
-        begun += waiting[id].take_if(|_| turn.may_begin && id > 0).iter().count();
-        of_the_late += usize::from(id == 0);
-        let urgent_at = now + Duration::from_secs(if waiting[id].is_some() { 0 } else { 60 });
-        let (postponed, bulk_at, founding) = (waiting[id], None, None);
-        let needs = Needs { lets_packets_gather: false, urgent_at, bulk_at, postponed, founding };
-        queue.finish(id, turn, took, needs, now);
-    }
-    (begun, of_the_late)
-}
-
-#[test]
-fn l1_the_urgent_work_of_stuck_reaches_keeps_no_epoch_from_being_begun() {
-    assert_eq!(turns_among_busy_reaches(false).0, 0);
-    assert!(matches!(turns_among_busy_reaches(true), (8, 2..)));
 }
 
 /// It always has more to do.
@@ -267,7 +238,7 @@ impl Task for Restless<'_> {
             lets_packets_gather: false,
             urgent_at: Instant::now(),
             bulk_at: None,
-            postponed: None,
+            standing: Standing::Served,
             founding: None,
         }))
     }

@@ -40,6 +40,9 @@ impl Statement for HealthReport {
 }
 
 impl HealthReport {
+    /// A witness that has parked the reach signs a report only once in so many epochs (L2).
+    pub const PARKED_EPOCHS: u32 = 12;
+
     pub fn count(&self, state: State) -> usize {
         self.stations.iter().filter(|it| it.cause.state() == state).count()
     }

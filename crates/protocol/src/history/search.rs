@@ -163,8 +163,6 @@ pub struct Searches {
     /// K7: for what the next page rests on, where an outage lies between that and the recent epochs.
     next_page: Search,
     pub copying: Copying,
-    /// L1: it is a witness that has postponed an epoch, and so may not have read the last one's votes yet.
-    pub is_busy: bool,
     /// C6: the epoch that was open when it last asked for one that holds up the levels, and that one.
     hurried: (Epoch, Epoch),
 }
@@ -183,7 +181,6 @@ impl Searches {
             blank,
             next_page,
             copying,
-            is_busy: false,
             hurried: (0, 0),
         }
     }
@@ -253,7 +250,7 @@ impl Searches {
         let (mut asks, at_once) = (Vec::new(), Waits { retry_ms, pace_ms: 0, rest_ms: period_ms });
         let has_stopped =
             (0..UNSIGNED_EPOCHS).all(|ago| ledger.signed_mm(closed.saturating_sub(ago)).is_none());
-        let is_patient = self.is_busy || (has_stopped && copied_from.is_empty());
+        let is_patient = has_stopped && copied_from.is_empty();
         let waits = if is_patient { Waits { retry_ms: period_ms, ..at_once } } else { at_once };
         asks.extend(self.recent.ask(now_ms, waits, peers, within(recent_first, closed, Gaps::All)));
         let mut busy_pages = BTreeSet::new();

@@ -106,23 +106,6 @@ fn h1_a_gap_under_a_page_that_nobody_has_signed_is_asked_for_at_once() {
 }
 
 #[test]
-fn l7_a_busy_witness_asks_for_the_last_outcome_once_a_period() {
-    let reach = Reach::founded(4);
-    let (roster, peers) = (reach.known.rosters.charter(), [1, 2, 3].map(|it| witness(it).key()));
-    let first_epoch = reach.first_epoch();
-    let horizon = Horizon { first_epoch, first_unpaged: first_epoch, resumed_from: 0 };
-    let asked = [false, true].map(|is_busy| {
-        let (mut searches, began_ms) = (Searches::new(0), roster.schedule.deadline_ms(first_epoch));
-        searches.is_busy = is_busy;
-        let times_ms = (began_ms..began_ms + roster.schedule.period_ms).step_by(10);
-        let wake =
-            |ms| searches.wake(ms, roster, (horizon, None), (&peers, &peers), &reach.archive);
-        times_ms.flat_map(wake).flat_map(|(to, _)| to).count()
-    });
-    assert_eq!(asked, [3, 1]);
-}
-
-#[test]
 fn a7_the_first_two_levels_proposals_are_kept_across_a_restart_until_the_epoch_is_signed() {
     let mut reach = Reach::founded(4);
     let (roster, epoch) = (reach.known.rosters.charter(), reach.first_epoch());

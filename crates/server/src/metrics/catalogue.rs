@@ -66,8 +66,8 @@ pub const HELP: &[(&str, &str)] = &[
     // Load.
     ("basin_worker_threads", "Threads that may run reaches: one at a station, and one for each core at a witness."),
     ("basin_worker_busy_seconds_total", "Time that those threads have spent on reaches, including any wait for a core."),
-    ("basin_shed_epochs_total", "Epochs that this witness had no time to begin."),
-    ("basin_late_turns_total", "Times that the reach's urgent work waited over half the delay bound for a thread."),
+    ("basin_parked", "1 while this witness has parked the reach. The label says what the witness lacks."),
+    ("basin_parked_epochs_total", "Epochs for which this witness has parked the reach."),
     // Relays.
     ("basin_relay_witnesses_heard", "Witnesses that the relay is following."),
     ("basin_relay_forgeries_total", "Forged readings, pages and proofs that servers have given the relay."),

@@ -32,6 +32,8 @@ pub enum Absence {
     Starting,
     Unreadable,
     Unsigned,
+    /// It hears nobody in this reach, for lack of these.
+    Parked(basin_reading::warning::Means),
     /// Its report is dated so far from this machine's time.
     Stale {
         off_ms: u64,

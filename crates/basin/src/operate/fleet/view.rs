@@ -87,6 +87,8 @@ pub struct WitnessView {
     pub name: String,
     pub up: bool,
     pub why: String,
+    /// What it lacks, while it has parked the reach.
+    pub parked: Option<&'static str>,
     #[serde(serialize_with = "worded")]
     pub says: Option<Vitals>,
     #[serde(skip)]
@@ -247,6 +249,11 @@ impl<'a> Jury<'a> {
             deaf_to: unheard.map(|it| it.name.clone()).collect(),
             epoch,
             why: fault.unwrap_or_else(|| "votes".into()),
+            parked: if let Err(Absence::Parked(means)) = answer {
+                Some(means.name())
+            } else {
+                None
+            },
             says: answer.ok().map(|report| report.vitals.clone()),
             answers: !matches!(answer, Err(Absence::Silent(_))),
             is_stale: matches!(answer, Err(Absence::Stale { .. })),
@@ -267,7 +274,12 @@ impl<'a> Jury<'a> {
 /// Whoever is on the path can show an old report, and so does a witness whose disk has stalled.
 fn usable(report: HealthReport, roster: &KnownRoster, now_ms: u64) -> Answer {
     let off_ms = report.time_ms.abs_diff(now_ms);
-    if off_ms > Attested::FRESH_MS + roster.schedule.period_ms {
+    let is_within = |epochs| off_ms <= Attested::FRESH_MS + epochs * roster.schedule.period_ms;
+    if let Some(Warning::Parked(means)) = report.vitals.warning
+        && is_within(HealthReport::PARKED_EPOCHS.into())
+    {
+        Err(Absence::Parked(means))
+    } else if !is_within(1) {
         Err(Absence::Stale { off_ms })
     } else if report.stations.len() != roster.stations.len() {
         Err(Absence::Starting)

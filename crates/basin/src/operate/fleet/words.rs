@@ -61,6 +61,7 @@ pub fn absence(absence: &Absence) -> String {
                                 format, use that format's program in /usr/lib/basin"
                 .into()
         }
+        Absence::Parked(means) => format!("has parked the reach, for lack of {means}"),
         Absence::Unsigned => "gave a report that it has not signed under this charter".into(),
         Absence::Stale { off_ms } => format!(
             "gave a report dated {} from this machine's time: it is stuck, or a clock is wrong",
@@ -118,7 +119,12 @@ pub fn notes(view: &ReachView, has_key: bool, is_confirmed: bool) -> Vec<String>
 fn why_not_signing(view: &ReachView, has_key: bool) -> String {
     let ReachView { witnesses_up, witnesses_needed, stations_needed, .. } = view;
     let able = view.count(State::Ok) + view.count(State::Flagged);
+    let parked = view.witnesses.iter().filter(|it| it.parked.is_some());
+    let parked = Vec::from_iter(parked.map(|it| &it.name));
     match &view.spread {
+        _ if witnesses_up < witnesses_needed && !parked.is_empty() => {
+            format!("it is parked at {}: see docs/runbooks/overload.md", list(&parked))
+        }
         _ if view.epoch.is_none() => "no witness has given a report, so nothing is known".into(),
         _ if witnesses_up < witnesses_needed => {
             format!("it takes {witnesses_needed} witnesses to sign, and it has {witnesses_up}")

@@ -9,12 +9,14 @@ use std::time::{Duration, Instant};
 
 use basin_api::Sample;
 use basin_archive::Archive;
+use basin_protocol::health::HealthReport;
 use basin_protocol::{Event, Role, Setup, Status};
 use basin_reading::warning::Warning;
 
 use super::Reach;
 use crate::clock;
 use crate::driver::health;
+use crate::pool::Standing;
 
 /// While a node catches up, a summary follows each turn within so long.
 const CATCHING_UP_INTERVAL: Duration = Duration::from_millis(250);
@@ -77,10 +79,14 @@ impl Reach {
         if now_ms < self.showing.vitals_at_ms {
             return Ok(());
         }
-        self.showing.vitals_at_ms = health::next_vitals_ms(self.archive.schedule(), now_ms);
+        let parked = self.parking_warning();
+        let rest = (self.epochs_between_summaries() - 1) * self.period();
+        self.showing.vitals_at_ms =
+            health::next_vitals_ms(self.archive.schedule(), now_ms + rest.as_millis() as u64);
         self.showing.hurry();
         let (counters, up) = self.links.usage();
         let mut vitals = health::vitals(&self.archive, self.gauge_fault(), &counters, up);
+        vitals.warning = parked.or(vitals.warning.filter(|it| !matches!(it, Warning::Parked(_))));
         // A reading waits for three of a witness's syncs in a row.
         vitals.is_disk_slow = self.role == Role::Witness
             && self.commits.often_take_over(SLOW_COMMIT.max(self.period() / 3));
@@ -89,7 +95,21 @@ impl Reach {
             vitals.link_ages_ms = self.links.with(|it, _| it.connected_since().map(age).collect());
             vitals.silences_ms = self.links.with(|it, _| it.last_arrivals().map(age).collect());
         }
-        self.handle(Event::Vitals(Box::new(vitals))).map(drop)
+        self.handle(Event::Vitals(Box::new(vitals)))?;
+        self.report_the_load();
+        Ok(())
+    }
+
+    /// The reach has just been parked or woken, which `basin fleet` should show.
+    pub(super) fn hurry_vitals(&mut self) {
+        self.showing.vitals_at_ms = match self.standing() {
+            Standing::Parked => 0,
+            _ => health::next_vitals_ms(self.archive.schedule(), clock::now_ms()),
+        };
+    }
+
+    fn epochs_between_summaries(&self) -> u32 {
+        if self.standing() == Standing::Parked { HealthReport::PARKED_EPOCHS } else { 1 }
     }
 
     fn gauge_fault(&self) -> Option<String> {
@@ -102,7 +122,7 @@ impl Reach {
         if self.showing.summary_at.take_if(|at| *at <= now).is_some() {
             let status = self.summary(&self.machine.summary());
             self.show_status(status);
-        } else if !self.showing.was_healthy {
+        } else if !self.showing.was_healthy && self.standing() != Standing::Parked {
             self.showing.summary_at.get_or_insert(now + CATCHING_UP_INTERVAL);
         }
     }
@@ -119,7 +139,7 @@ impl Reach {
         warnings.extend(on_second_link);
         warnings.extend(self.links.with(|transport, now| transport.warnings(now)));
         warnings.extend(self.disk_warning.clone());
-        warnings.extend(self.postponing.warning());
+        warnings.splice(0..0, self.parking_warning());
         warnings.extend(broken_second_link);
         let is_outside = self.archive.roster_in_force().is_none_or(|roster| {
             roster.stations.iter().chain(&roster.witnesses).all(|it| it.key != self.own_key)
@@ -130,7 +150,9 @@ impl Reach {
         }
         basin_archive::Status {
             caught_up: told.caught_up,
-            good_until: Some(Instant::now() + self.period() + SLACK),
+            good_until: Some(
+                Instant::now() + self.epochs_between_summaries() * self.period() + SLACK,
+            ),
             is_outside,
             // A witness may still serve other reaches.
             is_off_duty: is_outside && self.role == Role::Station,
@@ -151,7 +173,6 @@ impl Reach {
             metrics.insert("basin_sensor_ok".into(), self.gauge_fault().is_none().into());
         }
         if self.role == Role::Witness {
-            metrics.extend(self.postponing.metrics());
             let quoted = |key| format!("\"{key}\"");
             let callers = self.links.with(|it, _| Vec::from_iter(it.caller_keys().map(quoted)));
             documents.insert("callers", format!("[{}]", callers.join(",")));
@@ -159,12 +180,14 @@ impl Reach {
             documents.insert("up_s", self.links.usage().1.as_secs().to_string());
             documents.insert("peers", format!("[{}]", peers.join(",")));
         }
-        let signed = health.zip(self.archive.roster_in_force());
+        // A parked witness hears no station, and so can say nothing of them.
+        let signed = health.filter(|_| self.standing() != Standing::Parked);
+        let signed = signed.zip(self.archive.roster_in_force());
         let of_stations = signed.and_then(|(signed, roster)| health::samples(&signed, &roster));
         let blames: Arc<[Sample]> = self.offences.metrics().collect();
         self.show_status(basin_archive::Status {
             detailed_at: Some(Instant::now()),
-            samples: of_stations.into_iter().chain([blames]).collect(),
+            samples: of_stations.into_iter().chain([blames, self.parking_metrics()]).collect(),
             metrics,
             documents,
             confirmations,

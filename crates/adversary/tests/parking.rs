@@ -1,0 +1,171 @@
+//! A parked reach is silent and loses nothing, and one witness parks nothing at the others (L2, L3).
+#![cfg(test)]
+
+use std::ops::Range;
+
+use basin_adversary::sim::{NodeId, Plan, Role, World};
+use basin_protocol::signing::Topic;
+use basin_protocol::wire::{Message, ToWitness};
+use basin_reading::{Epoch, Outcome};
+
+/// Of seven stations, three may lie.
+fn calm_world() -> (World, Vec<NodeId>) {
+    let mut world = World::signing(Plan::of(7, 5));
+    set_gauges(&mut world, 0..7, 1000);
+    world.run_epochs(30);
+    let witnesses = world.ids(Role::Witness);
+    (world, witnesses)
+}
+
+fn set_gauges(world: &mut World, stations: Range<NodeId>, level_mm: i32) {
+    stations.for_each(|id| world.set_gauge(id, move |_| Some(level_mm)));
+}
+
+/// As a driver does it: just before a tick, and at one.
+fn park(world: &mut World, witnesses: &[NodeId]) {
+    let schedule = world.charter.schedule;
+    world.run_to_ms(schedule.deadline_ms(world.epoch()) - schedule.period_ms / 8);
+    world.set_parked(witnesses, true);
+    world.run_to_ms(schedule.deadline_ms(world.epoch()));
+}
+
+fn wake(world: &mut World, witnesses: &[NodeId]) -> Epoch {
+    world.run_to_ms(world.charter.schedule.deadline_ms(world.epoch()));
+    world.set_parked(witnesses, false);
+    world.epoch()
+}
+
+fn is_on_time(world: &World, epoch: Epoch) -> bool {
+    world.latency_ms(epoch).is_some_and(|ms| ms < world.plan.period_ms)
+}
+
+#[test]
+fn l2_a_parked_reach_sends_nothing_and_each_turn_is_on_time_and_closes_the_gap_as_missed() {
+    for dead in [0, 1] {
+        let (mut world, witnesses) = calm_world();
+        let (dead, living) = witnesses.split_at(dead);
+        dead.iter().for_each(|id| world.crash(*id));
+        world.run_epochs(3);
+        for _ in 0..8 {
+            park(&mut world, living);
+            let (first, alive) = (world.epoch(), living.to_vec());
+            let sent = world.tap(move |it, message| alive.contains(&it.to).then_some(message));
+            world.run_epochs(17);
+            assert_eq!(sent.take(), []);
+            let woken = wake(&mut world, living);
+            world.run_for_ms(2 * world.plan.period_ms + 1);
+            assert!(is_on_time(&world, woken) && is_on_time(&world, woken + 1));
+            for (id, epoch) in living.iter().flat_map(|id| (first..woken).map(move |it| (*id, it)))
+            {
+                assert_eq!(world.node(id).outcome(epoch), Some(Outcome::Missed));
+            }
+        }
+        let unpaged = world.log().and_then(|it| it.first_unpaged()).unwrap();
+        assert!(world.epoch() - unpaged < 120, "turns leave no time for pages");
+        world.assert_promises_kept();
+    }
+}
+
+#[test]
+fn l2_a_parked_station_keeps_its_crest_and_sends_it_in_its_turn() {
+    let (mut world, witnesses) = calm_world();
+    park(&mut world, &witnesses);
+    let crest = world.epoch() + 9;
+    world.set_gauge(0, move |epoch| Some(if epoch == crest { 1200 } else { 1000 }));
+    let late = world.tap(|_, message| match message {
+        Message::LateReports(late) => Some(late.reports),
+        _ => None,
+    });
+    world.run_epochs(18);
+    wake(&mut world, &witnesses);
+    world.run_epochs(2);
+    assert!(late.take().concat().iter().any(|(epoch, it)| (*epoch, it.level_mm) == (crest, 1200)));
+}
+
+#[test]
+fn l2_one_witness_silences_a_station_only_towards_itself() {
+    let (mut world, witnesses) = calm_world();
+    park(&mut world, &witnesses[..1]);
+    let receivers = world.tap(|it, _| (it.from == 0).then_some(it.to));
+    let epochs = world.run_epochs(6);
+    assert!(epochs.into_iter().all(|it| is_on_time(&world, it)) && !world.outlook(0).is_parked);
+    let receivers = receivers.take();
+    assert_eq!(
+        Vec::from_iter(witnesses.iter().filter(|it| !receivers.contains(it))),
+        [&witnesses[0]]
+    );
+}
+
+/// The notices are false, so the witnesses still make a permit, as three liars could beside two parked ones.
+#[test]
+fn l2_a_station_gives_no_share_while_too_few_witnesses_serve_to_warn_it() {
+    let (mut world, witnesses) = calm_world();
+    let epoch = world.epoch() + 1;
+    let tell = |world: &mut World, is_parked, number| {
+        for (witness, station) in
+            witnesses[..2].iter().flat_map(|it| (0..7).map(move |id| (*it, id)))
+        {
+            world.inject(witness, station, Message::Parked { is_parked, number }.encode());
+        }
+    };
+    let is_a_share = move |it: &Message| {
+        matches!(it, Message::ToWitness(ToWitness::Signing(it))
+            if it.topic == Topic::Reading(epoch) && it.share.is_some())
+    };
+    world.lose(move |_, it| is_a_share(&it));
+    world.run_to_ms(world.charter.schedule.tick_ms(epoch) + 1000);
+    tell(&mut world, true, 0);
+    world.run_for_ms(100);
+    world.heal_network();
+    world.run_for_ms(2 * world.plan.period_ms);
+    assert_eq!(world.level_mm(epoch), None);
+    tell(&mut world, false, 1);
+    world.run_epochs(3);
+    assert_eq!(world.level_mm(epoch), Some(1000));
+}
+
+#[test]
+fn l2_a_reach_resumes_when_its_witnesses_restart_or_their_notices_are_lost() {
+    for restarts in [true, false] {
+        let (mut world, witnesses) = calm_world();
+        park(&mut world, &witnesses);
+        world.run_epochs(8);
+        world.lose(|_, it| matches!(it, Message::Parked { .. }));
+        match restarts {
+            true => witnesses.iter().for_each(|id| world.restart(*id)),
+            false => _ = wake(&mut world, &witnesses),
+        }
+        world.run_epochs(1);
+        world.heal_network();
+        world.run_epochs(1);
+        assert!(world.run_epochs(2).all(|it| is_on_time(&world, it)));
+        world.assert_promises_kept();
+    }
+}
+
+#[test]
+fn l3_a_flood_shows_in_readings_in_brackets_and_in_a_parked_reach_but_liars_can_claim_none() {
+    for scene in ["signing", "unsigned", "parked"] {
+        let (mut world, witnesses) = calm_world();
+        let is_in_flood = |world: &mut World| {
+            for _ in 0..4 {
+                world.run_epochs(0);
+                world.run_for_ms(world.plan.period_ms / 2);
+                world.give_vitals(witnesses[0]);
+            }
+            world.outlook(witnesses[0]).is_in_flood
+        };
+        assert!(!is_in_flood(&mut world));
+        match scene {
+            "unsigned" => witnesses[3..].iter().for_each(|id| world.crash(*id)),
+            "parked" => park(&mut world, &witnesses),
+            _ => {}
+        }
+        for lie_mm in [-9000, 9000] {
+            set_gauges(&mut world, 0..3, lie_mm);
+            assert!(!is_in_flood(&mut world), "{scene}");
+        }
+        set_gauges(&mut world, 0..7, 1300);
+        assert!(is_in_flood(&mut world), "{scene}");
+    }
+}

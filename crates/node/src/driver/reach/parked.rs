@@ -1,0 +1,56 @@
+//! Joins a witness's reach to its [`Seat`](crate::parking::Seat).
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use basin_api::Sample;
+use basin_protocol::Event;
+use basin_reading::warning::Warning;
+
+use super::Reach;
+use crate::clock;
+use crate::parking::Delays;
+use crate::pool::Standing;
+
+impl Reach {
+    /// As each turn starts. Returns when that is next due.
+    pub fn park_or_wake(&mut self) -> Result<u64> {
+        let Some(seat) = &mut self.seat else { return Ok(u64::MAX) };
+        let (news, due_ms) = seat.review(clock::now_ms());
+        if let Some(is_parked) = news {
+            self.handle(Event::Park(is_parked))?;
+            self.hurry_vitals();
+        }
+        Ok(due_ms)
+    }
+
+    pub fn standing(&self) -> Standing {
+        match &self.seat {
+            Some(seat) if seat.parked_for().is_some() => Standing::Parked,
+            Some(seat) if seat.is_in_flood() => Standing::InFlood,
+            _ => Standing::Served,
+        }
+    }
+
+    pub(super) fn report_the_load(&mut self) {
+        let period = self.period();
+        if let Some(seat) = self.seat.as_mut().filter(|_| self.archive.earliest_epoch().is_some()) {
+            let link = self.links.with(|transport, now| transport.link_delay(now));
+            let delays =
+                Delays { link, disk: self.commits.often_take_over(period / 10).then_some(period) };
+            seat.report(self.machine.outlook(), delays, self.delta);
+        }
+    }
+
+    pub(super) fn parking_warning(&self) -> Option<Warning> {
+        self.seat.as_ref()?.parked_for().map(Warning::Parked)
+    }
+
+    pub(super) fn parking_metrics(&self) -> Arc<[Sample]> {
+        let Some(seat) = &self.seat else { return Arc::default() };
+        let parked =
+            seat.parked_for().map(|it| Sample::new("basin_parked", 1).of("lacks", it.name()));
+        let epochs = seat.parked_epochs(clock::now_ms()) as f64;
+        parked.into_iter().chain([Sample::new("basin_parked_epochs_total", epochs)]).collect()
+    }
+}

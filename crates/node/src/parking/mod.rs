@@ -1,0 +1,154 @@
+//! An overloaded witness parks whole reaches, so that the rest stay on time (L2, L3).
+//!
+//! An epoch that is begun and not signed costs as much as one that is signed, so serving every reach a little
+//! would serve none. `places` says how many reaches the witness can serve, and `order` which. Neither owns a
+//! clock. This module gathers what they go by, and each reach's `seat` acts on the result.
+
+mod order;
+mod places;
+mod seat;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use basin_reading::ReachId;
+use basin_reading::warning::Means;
+use tracing::{debug, info, warn};
+
+use self::order::{Claim, Service};
+use self::places::{Load, Places};
+pub use self::seat::{Delays, Seat};
+use crate::mail::Ringer;
+use crate::pool::Scheduler;
+use crate::{WitnessConfig, lock};
+
+/// What all of a witness's reaches share.
+pub struct Parking {
+    feeding_dams: Vec<ReachId>,
+    most_places: Option<f64>,
+    started: Instant,
+    /// Since the start. Each turn reads it.
+    review_at_ms: AtomicU64,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    places: Places,
+    reaches: BTreeMap<ReachId, Entry>,
+    /// From the served reaches, since the last review.
+    samples: Vec<Sample>,
+    /// Of the last reach to report. A witness's reaches have the same, as a rule.
+    period: Duration,
+    delta: Duration,
+    reviewed_at: Option<Instant>,
+    short_of: Option<Means>,
+}
+
+struct Entry {
+    is_in_flood: bool,
+    ruling: Arc<Mutex<Ruling>>,
+    ringer: Ringer,
+}
+
+/// What a reach gets, and why not more.
+type Ruling = (Service, Means);
+
+struct Sample {
+    delays: Delays,
+    is_on_time: bool,
+}
+
+impl Parking {
+    pub fn new(config: &WitnessConfig) -> Arc<Self> {
+        Arc::new(Self {
+            feeding_dams: config.reaches_feeding_dams.clone(),
+            most_places: config.max_served_reaches.map(|it| it.get().into()),
+            started: Instant::now(),
+            review_at_ms: 0.into(),
+            state: Mutex::default(),
+        })
+    }
+
+    /// Any turn calls this, and the first one in each half of a period does the work.
+    pub fn review(&self, scheduler: &Scheduler) {
+        let now_ms = self.started.elapsed().as_millis() as u64;
+        let due_ms = self.review_at_ms.load(Relaxed);
+        if now_ms < due_ms || self.review_at_ms.swap(u64::MAX, Relaxed) == u64::MAX {
+            return;
+        }
+        let (state, now) = (&mut *lock(&self.state), Instant::now());
+        let step = (state.period / 2).max(Duration::from_millis(100));
+        self.review_at_ms.store(now_ms + step.as_millis() as u64, Relaxed);
+        let passed = state.reviewed_at.replace(now).map_or(step, |at| now - at).max(step);
+        let claim = |(reach, entry): (&ReachId, &Entry)| match entry.is_in_flood {
+            true => (Claim::Flood, *reach),
+            false if self.feeding_dams.contains(reach) => (Claim::Dam, *reach),
+            false => (Claim::None, *reach),
+        };
+        let mut reaches = Vec::from_iter(state.reaches.iter().map(claim));
+        let load = state.load(scheduler, passed);
+        // A witness that was itself stopped has learned nothing of its load.
+        if passed < 4 * step && !reaches.is_empty() {
+            let first = reaches.iter().filter(|it| it.0 < Claim::None).count();
+            state.places.review(load, reaches.len(), order::places_for(first));
+        }
+        let limits =
+            state.places.limit().into_iter().chain(self.most_places.zip(Some(Means::Places)));
+        let (places, short_of) =
+            limits.min_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or((f64::MAX, Means::Places));
+        let (served, rest) = order::assign(places, &mut reaches);
+        debug!(?load, places, served, ?rest, "reviewed the load");
+        state.tell_the_operator((served < reaches.len()).then_some(short_of));
+        for (at, (_, reach)) in reaches.iter().enumerate() {
+            let (entry, service) =
+                (&state.reaches[reach], if at < served { Service::Always } else { rest });
+            let (before, _) = std::mem::replace(&mut *lock(&entry.ruling), (service, short_of));
+            if (before == Service::Always) != (service == Service::Always) {
+                entry.ringer.ring();
+            }
+        }
+    }
+}
+
+impl State {
+    /// The medians leave out a reach whose own files or peers are slow.
+    fn load(&mut self, scheduler: &Scheduler, passed: Duration) -> Load {
+        let (samples, usage) = (std::mem::take(&mut self.samples), scheduler.take_usage());
+        let median = |delay: fn(&Delays) -> Option<Duration>| {
+            let mut all = Vec::from_iter(samples.iter().filter_map(|it| delay(&it.delays)));
+            all.sort_unstable();
+            all.get(all.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+        };
+        let delays = [
+            (Means::Link, median(|it| it.link), self.delta / 2),
+            (Means::Disk, median(|it| it.disk), self.period / 10),
+            (Means::Cpu, usage.waited / usage.turns.max(1), self.delta / 2),
+        ];
+        let [link, disk, cpu] = delays.map(|(means, delay, limit)| {
+            (means, delay.div_duration_f64(limit.max(Duration::from_millis(50))))
+        });
+        // A wait for a thread lengthens the other two delays, which say more only if they are far longer.
+        let other = if link.1 > disk.1 { link } else { disk };
+        let (short_of, pressure) = if other.1 > 4.0 * cpu.1 { other } else { cpu };
+        let late = samples.iter().filter(|it| !it.is_on_time).count();
+        Load {
+            pressure,
+            short_of,
+            busy: usage.busy.div_duration_f64(passed * scheduler.threads),
+            is_late: 10 * late > samples.len(),
+        }
+    }
+
+    fn tell_the_operator(&mut self, short_of: Option<Means>) {
+        match (std::mem::replace(&mut self.short_of, short_of), short_of) {
+            (None, Some(means)) => warn!("this witness parks some reaches, for lack of {means}"),
+            (Some(_), None) => info!("this witness serves every reach again"),
+            _ => {}
+        }
+    }
+}

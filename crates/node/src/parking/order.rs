@@ -1,0 +1,63 @@
+//! Which reaches a witness serves when it has places for only some (L3).
+//!
+//! All witnesses put the reaches in one order, and each serves as many from the top as it has places for.
+//! So they need no message to agree: a reach is signed if a quorum has room for it, and a slow or lying
+//! witness takes nothing from the others. The turns go by the clock, and nest in the same way.
+
+use basin_reading::{Epoch, ReachId};
+
+/// A parked reach's turn comes once in so many epochs, if the witness has room for every turn.
+const CYCLE_EPOCHS: u64 = 22;
+/// The first epoch of a turn must also close the parked ones, and pages need the others.
+const TURN_EPOCHS: u64 = 3;
+/// Turns keep this part of the places, however many reaches come first.
+const LEAST_FOR_TURNS: f64 = 0.05;
+
+/// The better claim is the lesser.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Claim {
+    Flood,
+    Dam,
+    None,
+}
+
+/// How much of the time a witness serves a reach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Service {
+    Always,
+    /// It gets so many of each 65,536 turns, and one more.
+    InTurns(u16),
+}
+
+impl Service {
+    /// A witness with room for half of the turns takes every other one, and so on. Those are among the turns
+    /// of any witness with more room.
+    pub fn covers(self, reach: ReachId, epoch: Epoch) -> bool {
+        let Self::InTurns(share) = self else { return true };
+        let count = epoch + u64::from(reach.0);
+        count % CYCLE_EPOCHS < TURN_EPOCHS
+            && ((count / CYCLE_EPOCHS) as u16).reverse_bits() <= share
+    }
+}
+
+/// The fewest places with which these reaches are all served.
+pub fn places_for(reaches: usize) -> f64 {
+    reaches as f64 / (1.0 - LEAST_FOR_TURNS)
+}
+
+/// Sorts the reaches into the order of service. Returns how many are always served, and what the rest get.
+pub fn assign(places: f64, reaches: &mut [(Claim, ReachId)]) -> (usize, Service) {
+    // Neighbouring reaches tick together. This spreads any number from the top over the period.
+    const GOLDEN_FRACTION: u16 = 40_503;
+    reaches.sort_unstable_by_key(|(claim, reach)| (*claim, reach.0.wrapping_mul(GOLDEN_FRACTION)));
+    let (all, first) = (reaches.len() as f64, reaches.partition_point(|it| it.0 < Claim::None));
+    if places >= all {
+        return (reaches.len(), Service::Always);
+    }
+    let for_every_turn = (all - places) * TURN_EPOCHS as f64 / (CYCLE_EPOCHS - TURN_EPOCHS) as f64;
+    // Waking a reach costs more than an epoch does, so the deeper the overload, the less goes to turns.
+    let spare = (places - first as f64).min(places * places / all).max(places * LEAST_FOR_TURNS);
+    let for_turns = spare.min(for_every_turn);
+    let share = for_turns / for_every_turn * f64::from(u16::MAX);
+    ((places - for_turns + 1e-6) as usize, Service::InTurns(share as u16))
+}

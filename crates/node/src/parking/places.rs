@@ -1,0 +1,125 @@
+//! How many reaches a witness can serve at once (L3).
+//!
+//! It goes by delays of its own, which mean the same whether CPU, link or disk is short, and which the liars of
+//! a reach cannot feign. It cuts its **places** at once while a delay is over its limit, and adds to them
+//! slowly, since late epochs cost more than timely ones and so keep themselves late.
+
+use basin_reading::warning::Means;
+
+/// With no more reaches than this, a delay says too little of the load.
+const FEW_REACHES: usize = 4;
+const LEAST_PLACES: f64 = 2.0;
+/// Places are added only below this pressure, and while the threads have this much to spare.
+const CALM: f64 = 0.5;
+const BUSY: f64 = 0.88;
+/// A review adds this part, and twice as much after each [`PROBING_REVIEWS`] beyond the last limit.
+const GROWTH: f64 = 0.02;
+const PROBING_REVIEWS: u32 = 3;
+/// Waking every reach at once strains a witness for about so many reviews.
+const WAKING_REVIEWS: u32 = 4;
+/// If the least places are strained for so many reviews, the load is not the cause, and it lets the delay be
+/// for ten times as long.
+const VAIN_REVIEWS: u32 = 12;
+
+/// What a witness has measured since the last review, half a period ago.
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    /// The worst of its delays, over that delay's limit.
+    pub pressure: f64,
+    pub short_of: Means,
+    /// The part of its threads' time that epochs took.
+    pub busy: f64,
+    /// Whether a tenth of the served reaches' last epochs had no reading in time.
+    pub is_late: bool,
+}
+
+#[derive(Default)]
+pub struct Places {
+    /// `None` while it has room for every reach.
+    limit: Option<Limit>,
+    /// In a row.
+    strained_reviews: u32,
+    /// It parks nothing for so many more.
+    patient_reviews: u32,
+}
+
+struct Limit {
+    places: f64,
+    short_of: Means,
+    /// The places at which it was last strained.
+    too_many: f64,
+    probes: u32,
+    pressure: f64,
+    /// How busy it was at each review since the last cut, the newest first.
+    busy: [Option<f64>; 6],
+}
+
+impl Places {
+    pub fn limit(&self) -> Option<(f64, Means)> {
+        self.limit.as_ref().map(|it| (it.places, it.short_of))
+    }
+
+    /// A cut stops at the `precious` places, until it is clear that even those are too many.
+    pub fn review(&mut self, load: Load, reaches: usize, precious: f64) {
+        self.patient_reviews = self.patient_reviews.saturating_sub(1);
+        self.strained_reviews = if load.pressure > 1.0 { self.strained_reviews + 1 } else { 0 };
+        let Some(limit) = &mut self.limit else { return self.begin(load, reaches, precious) };
+        if load.pressure > 1.0 {
+            limit.cut(load, precious);
+        } else if limit.has_gone(load) {
+            limit.places = f64::MAX;
+        } else if load.pressure < CALM && load.busy < BUSY {
+            limit.grow();
+        }
+        if limit.places >= reaches as f64 {
+            (self.limit, self.patient_reviews) = (None, WAKING_REVIEWS);
+        } else if limit.places <= LEAST_PLACES && self.strained_reviews >= VAIN_REVIEWS {
+            (self.limit, self.patient_reviews) = (None, 10 * VAIN_REVIEWS);
+        }
+    }
+
+    /// It parks nothing while epochs are on time, or for a wait that its own work does not explain.
+    fn begin(&mut self, load: Load, reaches: usize, precious: f64) {
+        let is_its_own = load.short_of != Means::Cpu || load.busy > 0.7;
+        let has_lasted = self.strained_reviews >= 2 && self.patient_reviews == 0;
+        if has_lasted && load.is_late && is_its_own && reaches > FEW_REACHES {
+            let (places, Load { short_of, .. }) = (reaches as f64, load);
+            let (pressure, busy) = (0.0, [None; _]);
+            let limit = Limit { places, short_of, too_many: places, probes: 0, pressure, busy };
+            self.limit.insert(limit).cut(load, precious.min(places - 1.0));
+            self.strained_reviews = 0;
+        }
+    }
+}
+
+impl Limit {
+    fn cut(&mut self, Load { pressure, short_of, .. }: Load, precious: f64) {
+        // The queue that the last cut has left may still be emptying.
+        let last = std::mem::replace(&mut self.pressure, pressure);
+        if pressure < 0.7 * last {
+            return;
+        }
+        let kept = (1.0 - 0.1 * pressure).max(0.5);
+        let stops = self.places > precious || last <= 1.0;
+        let least = if stops { precious.min(self.places) } else { 0.0 };
+        self.too_many = self.places;
+        self.places = (self.places * kept).max(least).max(LEAST_PLACES);
+        (self.short_of, self.probes, self.busy) = (short_of, 0, [None; _]);
+    }
+
+    /// Whether the same places suddenly take far less of the threads' time, as when the machine gets its cores back.
+    fn has_gone(&mut self, load: Load) -> bool {
+        self.pressure = load.pressure;
+        self.busy.rotate_right(1);
+        self.busy[0] = Some(load.busy);
+        let before = self.busy[2..].iter().map(|it| it.unwrap_or(0.0)).fold(f64::MAX, f64::min);
+        self.short_of == Means::Cpu && load.busy < 0.6 * before
+    }
+
+    fn grow(&mut self) {
+        self.probes += u32::from(self.places > self.too_many);
+        let doublings =
+            if self.places < 0.8 * self.too_many { 2 } else { self.probes / PROBING_REVIEWS };
+        self.places *= 1.0 + GROWTH * f64::from(1 << doublings.min(4));
+    }
+}

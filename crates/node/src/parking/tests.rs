@@ -1,0 +1,139 @@
+//! The order and the places, without a clock.
+
+use std::collections::BTreeSet;
+
+use basin_reading::warning::Means;
+use basin_reading::{Epoch, ReachId};
+
+use super::order::{Claim, Service, assign, places_for};
+use super::places::{Load, Places};
+
+/// Every fourth reach is in flood if `floods`, and every tenth of the others feeds a dam if `dams`.
+fn basin(reaches: u16, floods: bool, dams: bool) -> Vec<(Claim, ReachId)> {
+    let claim = |number: u16| match number {
+        _ if floods && number.is_multiple_of(4) => Claim::Flood,
+        _ if dams && number % 10 == 1 => Claim::Dam,
+        _ => Claim::None,
+    };
+    (1..=reaches).map(|it| (claim(it), ReachId(it))).collect()
+}
+
+fn served(places: f64, mut reaches: Vec<(Claim, ReachId)>, epoch: Epoch) -> BTreeSet<ReachId> {
+    let (always, rest) = assign(places, &mut reaches);
+    let each = reaches.into_iter().enumerate();
+    each.filter(|(at, it)| *at < always || rest.covers(it.1, epoch)).map(|it| it.1.1).collect()
+}
+
+#[test]
+fn l3_floods_come_first_and_then_the_reaches_that_feed_dams() {
+    let mut reaches = basin(200, true, true);
+    let always = assign(places_for(60), &mut reaches).0;
+    let count = |claim| reaches[..always].iter().filter(|it| it.0 == claim).count();
+    assert_eq!([Claim::Flood, Claim::Dam, Claim::None].map(count), [50, 10, 0]);
+    assert_eq!(assign(200.0, &mut reaches), (200, Service::Always));
+}
+
+#[test]
+fn l3_witnesses_whose_places_differ_lose_few_of_the_slowest_ones_epochs_and_keep_to_their_places() {
+    for (reaches, floods) in [(200, true), (200, false), (1000, false)] {
+        let (mut common, mut own) = (0, 0);
+        for epoch in 0..352 {
+            let [least, others @ ..] = [80.0, 81.0, 88.0, 160.0]
+                .map(|it| served(it, basin(reaches, floods, false), epoch));
+            common += least.iter().filter(|it| others.iter().all(|set| set.contains(it))).count();
+            own += least.len();
+            assert!(least.len() <= 84, "{} of {reaches} in epoch {epoch}", least.len());
+        }
+        assert!(own >= 77 * 352 && 100 * common >= 98 * own, "{common} and {own} of {reaches}");
+    }
+}
+
+#[test]
+fn l3_at_twice_the_capacity_with_a_quarter_in_flood_every_reach_has_a_turn_in_two_minutes() {
+    let epochs = Vec::from_iter((0..100).map(|it| served(72.0, basin(200, true, false), it)));
+    for (claim, reach) in basin(200, true, false) {
+        let most = if claim == Claim::Flood { 1 } else { 22 };
+        assert!(
+            epochs.windows(most).all(|it| it.iter().any(|set| set.contains(&reach))),
+            "{reach}"
+        );
+    }
+}
+
+#[test]
+fn l3_no_reach_starves_however_deep_the_overload() {
+    let turns = (0..3000).flat_map(|epoch| served(20.0, basin(400, true, false), 3 * epoch));
+    assert_eq!(BTreeSet::from_iter(turns).len(), 400);
+}
+
+/// A witness of 1,000 reaches. Once it is behind, each epoch costs a third more.
+struct Machine {
+    places: Places,
+    short_of: Means,
+    is_behind: bool,
+}
+
+impl Machine {
+    fn new(short_of: Means) -> Self {
+        Self { places: Places::default(), short_of, is_behind: false }
+    }
+
+    /// The epochs on time at each review.
+    fn run(&mut self, capacity: f64, reviews: usize) -> Vec<f64> {
+        let review = |_| {
+            let served = self.places.limit().map_or(1000.0, |it| it.0);
+            let busy = served / capacity * if self.is_behind { 1.33 } else { 1.0 };
+            self.is_behind = busy >= 1.0;
+            let pressure = if self.is_behind { 2.0 * busy } else { (0.03 / (1.0 - busy)).min(1.5) };
+            let busy = if self.short_of == Means::Cpu { busy.min(1.0) } else { 0.1 };
+            let load = Load { pressure, short_of: self.short_of, busy, is_late: self.is_behind };
+            self.places.review(load, 1000, 0.0);
+            if self.is_behind { 0.0 } else { served }
+        };
+        (0..reviews).map(review).collect()
+    }
+}
+
+#[test]
+fn l3_the_places_settle_above_four_fifths_of_the_capacity_whatever_is_short() {
+    for short_of in [Means::Cpu, Means::Link, Means::Disk] {
+        for capacity in [800.0, 500.0, 100.0] {
+            let on_time = Machine::new(short_of).run(capacity, 260);
+            let share = on_time[20..].iter().sum::<f64>() / 240.0 / capacity;
+            assert!(share >= 0.8, "{share} of {capacity}, short of {short_of}");
+        }
+    }
+}
+
+#[test]
+fn l3_every_reach_is_served_at_the_first_review_after_the_cores_are_back() {
+    for capacity in [500.0, 100.0] {
+        let mut machine = Machine::new(Means::Cpu);
+        machine.run(capacity, 60);
+        assert_eq!(machine.run(1333.0, 2)[1], 1000.0);
+    }
+}
+
+#[test]
+fn l3_nothing_is_parked_for_late_epochs_alone_or_for_a_delay_that_does_no_harm_or_is_not_its_own() {
+    let strained = Load { pressure: 9.0, short_of: Means::Cpu, busy: 1.0, is_late: true };
+    let parks = |load: Load| {
+        let mut places = Places::default();
+        (0..10).for_each(|_| places.review(load, 100, 0.0));
+        places.limit().is_some()
+    };
+    assert!(parks(strained));
+    assert!(!parks(Load { pressure: 0.9, ..strained }));
+    assert!(!parks(Load { is_late: false, ..strained }));
+    assert!(!parks(Load { busy: 0.3, ..strained }));
+}
+
+#[test]
+fn l3_a_delay_that_parking_does_not_cure_is_let_be() {
+    let (mut places, short_of) = (Places::default(), Means::Disk);
+    let parked = (0..280).filter(|_| {
+        places.review(Load { pressure: 9.0, short_of, busy: 0.1, is_late: true }, 100, 0.0);
+        places.limit().is_some()
+    });
+    assert!(parked.count() < 40);
+}

@@ -1,0 +1,102 @@
+//! Whether a reach is in flood, which puts it first at an overloaded witness (L3). It needs no setting.
+//!
+//! A river is **in flood** while it stands well above its **base**, which follows it down at once and up only
+//! slowly. A witness goes by the readings, and by the bracket of an epoch that has none. A parked witness has
+//! neither, so each station judges its own gauge, and says when that is in flood. Any 15 include an honest
+//! station, so liars alone can claim no flood.
+
+use std::collections::BTreeMap;
+
+use basin_reading::{Epoch, NodeKey, Reported, Scale};
+
+use crate::view::View;
+use crate::witness::Witness;
+
+/// More than liars can move a reading among sound gauges on a calm river.
+const RISE_MM: i64 = 250;
+/// The base rises by half a metre a day.
+const MS_PER_MM: u64 = 180_000;
+/// A flood lasts for so many epochs after its last sign. So witnesses whose news differs a little agree on it.
+const HELD_EPOCHS: u64 = 24;
+/// The archive is asked for the readings of 1, 2, 4 and so on epochs ago: a day, at the usual period.
+const RECALLED_DOUBLINGS: u32 = 14;
+
+#[derive(Default)]
+pub(super) struct Flood {
+    /// The base less its rise since 1970, which makes it the least of all that has been seen on that scale.
+    base: Option<(Scale, i64)>,
+    until: Epoch,
+    /// At a witness: the last epoch in which each station said that its gauge is in flood.
+    rising: BTreeMap<NodeKey, Epoch>,
+    /// At a station: the last epoch in which it said so.
+    told: Epoch,
+}
+
+impl Flood {
+    pub fn is_on(&self, open: Epoch) -> bool {
+        open < self.until
+    }
+
+    /// An honest gauge has reached `low_mm`, and one has not passed `high_mm`.
+    fn note(&mut self, view: View, epoch: Epoch, (low_mm, high_mm): (i32, i32)) {
+        let rosters = &view.known.rosters;
+        let scale = rosters.at(view.epoch()).annex.scale;
+        if rosters.at(epoch).annex.scale != scale {
+            return;
+        }
+        let risen_mm = (rosters.schedule().tick_ms(epoch) / MS_PER_MM) as i64;
+        let known_mm = self.base.filter(|it| it.0 == scale).map_or(i64::MAX, |it| it.1);
+        let base_mm = known_mm.min(i64::from(high_mm) - risen_mm);
+        self.base = Some((scale, base_mm));
+        if i64::from(low_mm) - risen_mm >= base_mm + RISE_MM {
+            self.until = self.until.max(epoch + HELD_EPOCHS);
+        }
+    }
+
+    pub fn on_sample(&mut self, view: View, epoch: Epoch, stage_mm: i32) {
+        self.note(view, epoch, (stage_mm, stage_mm));
+    }
+
+    /// A witness calls this once an epoch.
+    pub fn watch(&mut self, view: View, witness: &Witness) {
+        let open = view.epoch();
+        self.note_reading(view, open.saturating_sub(1));
+        if !self.note_reading(view, open) {
+            let reports = witness.checked_reports(open);
+            let levels = reports.first_of(reports.authors()).into_iter();
+            let levels = levels.map(|(seat, report)| (seat, report.level_mm));
+            let reported = Reported::of(levels, view.known.rosters.at(open).quorum(), 0);
+            if let Some(bracket) = reported.and_then(Reported::bracket) {
+                self.note(view, open, (bracket.low_mm(), bracket.high_mm()));
+            }
+        }
+    }
+
+    fn note_reading(&mut self, view: View, epoch: Epoch) -> bool {
+        view.ledger.signed_mm(epoch).map(|mm| self.note(view, epoch, (mm, mm))).is_some()
+    }
+
+    /// The witness may have started in a flood. This reads old history, so it waits until it is needed.
+    pub fn recall(&mut self, view: View) {
+        for doublings in (0..=RECALLED_DOUBLINGS).rev() {
+            self.note_reading(view, view.epoch().saturating_sub(1 << doublings));
+        }
+    }
+
+    /// Whether a station that is parked somewhere should say now that its gauge is in flood.
+    pub fn must_tell(&mut self, open: Epoch) -> bool {
+        let is_due = self.is_on(open + HELD_EPOCHS - 2) && self.told + HELD_EPOCHS / 2 <= open;
+        self.told = if is_due { open } else { self.told };
+        is_due
+    }
+
+    pub fn on_rising(&mut self, view: View, from: NodeKey) {
+        let (open, roster) = (view.epoch(), view.known.rosters.at(view.epoch()));
+        self.rising.insert(from, open);
+        self.rising
+            .retain(|it, said| open < *said + HELD_EPOCHS && roster.station_seat(it).is_some());
+        if self.rising.len() >= roster.quorum().one_honest() {
+            self.until = self.until.max(open + HELD_EPOCHS);
+        }
+    }
+}
