@@ -23,7 +23,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::answer::{Answer, Cache, Params, Reach, Refusal};
-use super::{Api, Request, Ruling};
+use super::{Api, Request, Ruling, Sharing};
 use crate::metrics;
 
 /// An hour, at the usual period.
@@ -161,15 +161,19 @@ async fn read_order(body: Body) -> Result<Bytes, Refusal> {
         .map_err(|_| Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, "the body is too long"))
 }
 
-pub async fn metrics(State(api): State<Arc<Api>>) -> Response {
+/// A witness has 13 KB of them for each reach, so they are compressed, and scrapes that meet share one text.
+pub async fn metrics(State(api): State<Arc<Api>>, sharing: Sharing) -> Answer {
     api.refresh(api.archives.values()).await;
-    let owners = api.metrics.iter().flat_map(|source| source());
-    let disk =
-        api.archives.values().find_map(Archive::disk).into_iter().flat_map(DiskSpace::samples);
-    let reaches = api.archives.values().flat_map(|archive| {
-        samples(archive, api.is_relay()).into_iter().map(|it| it.of("reach", archive.reach()))
-    });
-    metrics::answer(owners.chain(disk).chain(reaches))
+    let build = || {
+        let owners = api.metrics.iter().flat_map(|source| source());
+        let disk =
+            api.archives.values().find_map(Archive::disk).into_iter().flat_map(DiskSpace::samples);
+        let reaches = api.archives.values().flat_map(|archive| {
+            samples(archive, api.is_relay()).into_iter().map(|it| it.of("reach", archive.reach()))
+        });
+        Ok(metrics::answer(owners.chain(disk).chain(reaches)))
+    };
+    sharing.answer("/metrics", std::time::Instant::now(), build).await
 }
 
 fn samples(archive: &Archive, is_relay: bool) -> Vec<Sample> {

@@ -45,15 +45,19 @@ async fn watch_the_room(archives: &[Archive]) {
     }
 }
 
-/// At a witness. No reach waits for another's disk. Their turns are spread out, so that they share a thread.
+/// At a witness. No reach waits for another's disk. Their turns are spread out, so that they share a few threads.
 pub async fn save_spare_reports(archives: &[Archive]) {
     const EVERY: Duration = Duration::from_secs(1);
+    const AT_ONCE: usize = 4;
+    let queues = &Queues::new(AT_ONCE);
     let keep_saving = |at: usize| async move {
         let (archive, mut was_failing) = (&archives[at], false);
+        let queue = queues.of(Kind::default(), Some(archive.reach()));
         sleep(EVERY.mul_f64(at as f64 / archives.len() as f64)).await;
         while archive.has_spare_reports() {
             sleep(EVERY).await;
-            let failure = aside(archive, |it| it.save_spare_reports().err()).await.flatten();
+            let own = archive.clone();
+            let failure = queue.run_aside(move || own.save_spare_reports().err()).await.flatten();
             if let (false, Some(error)) =
                 (std::mem::replace(&mut was_failing, failure.is_some()), failure)
             {

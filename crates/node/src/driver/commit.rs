@@ -8,43 +8,58 @@
 #[cfg(test)]
 mod tests;
 
-use std::mem;
 use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
+use std::{mem, thread};
 
 use anyhow::{Context, Result, anyhow, bail};
 use basin_archive::Archive;
 use basin_protocol::Ledger;
 use basin_protocol::durability::Needs;
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Semaphore;
 
 use super::ledger::Unrecorded;
 use crate::mail::Ringer;
 use crate::store::{Disk, Write};
 
-/// A disk serves many syncs with one flush, but only those that are waiting at once. These threads
-/// are started as they are needed, so a station has one.
+/// A disk serves many syncs with one flush, but only those that are waiting at once. So many are enough
+/// for 1,000 reaches on a disk that takes 20 ms to flush.
+const LASTING_THREADS: usize = 16;
+const STACK_BYTES: usize = 256 * 1024;
+
+/// These threads are started as they are needed, so a station has one. They take work in turn, so at a
+/// busy witness none is ever idle long enough to end, and a burst must not add to them.
 static DISK_THREADS: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
     Builder::new_current_thread()
         .thread_name("disk")
-        .max_blocking_threads(1024)
-        .thread_stack_size(256 * 1024)
+        .max_blocking_threads(LASTING_THREADS)
+        .thread_stack_size(STACK_BYTES)
         .thread_keep_alive(Duration::from_secs(120))
         .build()
 });
+static FREE_THREADS: Semaphore = Semaphore::const_new(LASTING_THREADS);
 
-/// Does work that may block for ever, and rings once its result has been sent.
+/// Does work that may block for ever, and rings once its result has been sent. If all the lasting threads
+/// are taken, the work gets a thread that ends with it, so no reach waits for another's disk.
 pub fn on_a_disk_thread<T: Send + 'static>(
     ringer: &Ringer,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> Result<Receiver<T>> {
     let threads = DISK_THREADS.as_ref().map_err(|error| anyhow!("no disk threads: {error}"))?;
     let ((done, result), ringer) = (mpsc::sync_channel(1), ringer.clone());
-    threads.spawn_blocking(move || {
+    let work = move || {
         done.send(work()).ok();
         ringer.ring();
-    });
+    };
+    match FREE_THREADS.try_acquire() {
+        Ok(place) => drop(threads.spawn_blocking(move || (work(), drop(place)))),
+        Err(_) => {
+            let builder = thread::Builder::new().name("disk-extra".into()).stack_size(STACK_BYTES);
+            builder.spawn(work).context("cannot start a thread for the disk")?;
+        }
+    }
     Ok(result)
 }
 

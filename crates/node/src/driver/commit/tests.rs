@@ -181,3 +181,22 @@ fn a_disk_is_slow_from_its_first_commit_and_one_stall_among_quick_ones_is_no_fau
     });
     assert_eq!(verdicts, [false, false, true]);
 }
+
+#[test]
+fn hung_work_holds_up_no_other_and_leaves_only_the_lasting_threads_behind() {
+    let ringer = Ringer::new(|| ());
+    let (releases, waits): (Vec<_>, Vec<_>) = (0..1100).map(|_| mpsc::channel::<()>()).unzip();
+    let hang = |wait: Receiver<()>| move || (wait.recv(), rustix::thread::gettid()).1;
+    let hung = Vec::from_iter(waits.into_iter().map(|it| on_a_disk_thread(&ringer, hang(it))));
+    let sound = on_a_disk_thread(&ringer, || ()).unwrap();
+    sound.recv_timeout(Duration::from_secs(20)).unwrap();
+
+    drop(releases);
+    let threads = Vec::from_iter(hung.into_iter().map(|it| it.unwrap().recv().unwrap()));
+    let lasts = |it: &&rustix::thread::Pid| Path::new(&format!("/proc/self/task/{it}")).exists();
+    let patience = Instant::now() + Duration::from_secs(20);
+    while threads.iter().filter(lasts).count() > LASTING_THREADS {
+        assert!(Instant::now() < patience, "the threads stay");
+        thread::sleep(Duration::from_millis(10));
+    }
+}
