@@ -20,7 +20,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::low_level::pipe;
 
 pub use self::logging::{flush_log, note, start_logging};
-pub(crate) use self::original::OriginalsRng;
+pub(crate) use self::original::exit_if_a_copy;
 use crate::files;
 use crate::mail::Bell;
 

@@ -9,7 +9,6 @@ use basin_protocol::roster::Rosters;
 use basin_protocol::statement::encode;
 use basin_protocol::{Identity, Role, Setup};
 
-use crate::process::OriginalsRng;
 use crate::store::{Disk, Store};
 use crate::{clock, keys};
 
@@ -46,7 +45,7 @@ impl Opening {
             pinned_key: keys::load_pin(&pin_path)?,
             pinned_mark,
             saved,
-            entropy: Box::new(OriginalsRng::open()),
+            entropy: Box::new(rand_core::OsRng),
             backfill_bytes_per_s,
             now: clock::now(),
         };

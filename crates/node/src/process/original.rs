@@ -1,17 +1,14 @@
-//! The system's random source, for as long as this process is not a copy.
+//! Ends a process that has been resumed from a snapshot (S3).
 //!
-//! A machine that is resumed from a snapshot still holds its original's nonces, and two shares under
-//! one nonce give a key share away. So every draw first checks that the process and the machine are
-//! those that started, and ends the process if they are not. A station draws its next nonce after a
-//! request is fixed and before the share leaves (S3). A copy that was taken before that check fails
-//! it, and one that was taken after it can only send the same share again.
+//! Such a copy still holds its original's nonces, and two shares under one nonce give a key share away.
+//! So the driver checks that the process and the machine are those that started, after each event and
+//! before it acts on it. The request is fixed by then, and the share has not left. A copy that was taken
+//! before that check fails it, and one that was taken after it can only send the same share again.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::LazyLock;
 use std::{env, io, process};
-
-use rand_core::{CryptoRng, OsRng, RngCore};
 
 use super::flush_log;
 
@@ -43,7 +40,8 @@ fn generation(device: Option<&File>) -> Option<[u8; 8]> {
     device?.read_exact_at(&mut bytes, GENERATION_OFFSET).ok().map(|()| bytes)
 }
 
-fn exit_if_a_copy() {
+/// The first call, at a reach's first wake, notes what the original is.
+pub fn exit_if_a_copy() {
     let Original { pid, device, generation: first } = &*ORIGINAL;
     if *pid != process::id() || *first != generation(device.as_ref()) {
         tracing::error!("this process has been resumed from a snapshot, and must start afresh");
@@ -51,34 +49,3 @@ fn exit_if_a_copy() {
         process::exit(1);
     }
 }
-
-pub struct OriginalsRng(());
-
-impl OriginalsRng {
-    pub fn open() -> Self {
-        exit_if_a_copy();
-        Self(())
-    }
-}
-
-impl RngCore for OriginalsRng {
-    fn next_u32(&mut self) -> u32 {
-        rand_core::impls::next_u32_via_fill(self)
-    }
-
-    fn next_u64(&mut self) -> u64 {
-        rand_core::impls::next_u64_via_fill(self)
-    }
-
-    fn fill_bytes(&mut self, bytes: &mut [u8]) {
-        exit_if_a_copy();
-        OsRng.fill_bytes(bytes);
-    }
-
-    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), rand_core::Error> {
-        exit_if_a_copy();
-        OsRng.try_fill_bytes(bytes)
-    }
-}
-
-impl CryptoRng for OriginalsRng {}

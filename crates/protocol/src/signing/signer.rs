@@ -107,7 +107,6 @@ impl Signer {
         channel.last_request = Some(attempt.request);
         let signed = basin_threshold::sign(sharing, share, nonce, &subject.text, &attempt.request);
         let signed = signed.map_err(|_| Offence::BadRequest)?;
-        // This draw is also where a daemon finds out that it is a copy, before the share leaves.
         let next = self.offer(coordinator, (subject.topic, slot), share, entropy);
         Ok(Some(Reply { share: Some((attempt.number, signed)), ..next }))
     }
