@@ -88,6 +88,50 @@ fn a6_nor_does_it_after_the_last_call_or_after_the_deadline() {
     assert_one_side_signs_at_most(far_flung(), 6000);
 }
 
+/// The honest witness is asked for its precommit on one level, and one side gets that level's unanimous
+/// permit as soon as there is one. The other side is called for a rival so much later, or so much sooner.
+#[test]
+fn a6_c2_a_unanimous_permit_at_any_moment_gets_no_second_level_signed() {
+    let mut stage = Stage::new(far_flung(), 3);
+    let moments = moments_ms(0, 3).flat_map(|ms| [(1, ms), (ms, 1)]);
+    let outcomes = BTreeSet::from_iter(moments.map(|(asked_ms, rival_ms)| {
+        stage.next_epoch();
+        let [high, low] = stage.rivals();
+        let (mut permit, mut has_signed) = (stage.permit(high), (None, None));
+        let prevotes = permit.value.grounded().expect("it is a level").proposal.prevotes.clone();
+        let lock = Settled { votes: prevotes, ..permit.clone() };
+        let ask = ToWitness::Epochs(consensus::Message::Precommit(lock, permit.votes.0[&0]));
+        for now_ms in (1..12 * DELTA_MS).step_by(25) {
+            stage.until(now_ms);
+            if now_ms == asked_ms {
+                show(&mut stage.world, LIAR, &[HONEST_WITNESS], &Message::ToWitness(ask.clone()));
+            }
+            if now_ms == rival_ms {
+                has_signed.1 = Some(stage.call(SIDES[1], low.clone()));
+            }
+            let precommits = stage.told(|it| match it {
+                ToWitness::Epochs(consensus::Message::Precommit(lock, signature)) => {
+                    (lock.ballot() == permit.ballot()).then_some(*signature)
+                }
+                _ => None,
+            });
+            if let (Some(&signature), None) = (precommits.get(&HONEST_WITNESS), &has_signed.0) {
+                permit.votes.0.insert(3, signature);
+                let asked = Vec::from_iter(SIDES[0].iter().map(|&id| (id, &permit)));
+                has_signed.0 = Some(stage.world.call_to_sign(LIAR, &asked));
+            }
+        }
+        let high = has_signed.0.is_some_and(|signers| !signers().is_empty());
+        let low = has_signed.1.is_some_and(|it| it());
+        assert!(
+            !(high && low),
+            "asked at {asked_ms} ms, a rival at {rival_ms} ms: both sides sign"
+        );
+        (high, low)
+    }));
+    assert!(outcomes.contains(&(true, false)) && outcomes.contains(&(false, true)), "{outcomes:?}");
+}
+
 #[test]
 fn a7_nor_does_it_on_disks_that_take_50_ms() {
     let link = Link::between_ms(20, 20);

@@ -264,6 +264,26 @@ fn s7_liars_who_hold_shares_for_two_seconds_are_soon_picked_after_a_station_that
 /// Cellular links that lose nothing, so that each epoch's time is certain.
 const EVEN: Link = Link::between_ms(40, 60);
 
+/// A reading takes seven hops and some work. The wait adds Δ less the precommits' hop.
+#[test]
+fn a6_a8_a_healthy_epoch_has_no_wait_and_a_dead_witness_brings_only_that_back() {
+    const HOP_MS: u64 = 20;
+    for witnesses in 4..=7 {
+        let mut world = World::signing(Plan::of(SMALL, witnesses).link(Link::between_ms(20, 20)));
+        let slowest_ms = |world: &mut World| {
+            world.run_epochs(3);
+            let epochs = world.run_epochs(witnesses as u64);
+            assert_all_signed(world, epochs.clone());
+            epochs.filter_map(|it| world.latency_ms(it)).max().expect("they are signed")
+        };
+        let healthy_ms = slowest_ms(&mut world);
+        assert!(healthy_ms < 9 * HOP_MS, "{witnesses} witnesses: {healthy_ms} ms");
+        world.crash(SMALL);
+        let added_ms = slowest_ms(&mut world) - healthy_ms;
+        assert!(added_ms.abs_diff(world.plan.delta_ms - HOP_MS) < HOP_MS / 2, "{added_ms} ms more");
+    }
+}
+
 #[test]
 fn a8_a_coordinator_that_dies_at_any_moment_slows_that_epoch_alone_and_then_loses_its_turn() {
     for dies_ms in (0..600).step_by(75) {

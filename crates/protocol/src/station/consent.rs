@@ -1,9 +1,10 @@
 //! What a station may sign (S1). Every share that it gives passes through here.
 
-use basin_reading::{Epoch, Outcome};
+use basin_reading::{Epoch, Outcome, Reading};
 
 use super::{Station, is_signable};
 use crate::challenge;
+use crate::consensus::FIRST_ROUND;
 use crate::history::Learned;
 use crate::pages;
 use crate::signing::{Subject, Topic};
@@ -14,7 +15,8 @@ use crate::wire::{Message, ToWitness};
 
 pub enum Consent {
     Given(Subject),
-    /// It has echoed the level, and may offer a nonce. A share needs the permit and the end of the wait.
+    /// It has echoed the level, and may offer a nonce. A share needs the permit, and unless that is
+    /// unanimous, the end of the wait.
     Expected,
     /// The call may have overtaken its proposal.
     Undecided,
@@ -25,6 +27,24 @@ pub enum Consent {
 /// The one permit that the station has saved for the epoch.
 pub fn permit<'a>(View { known, .. }: View<'a>, epoch: Epoch) -> Option<&'a Permit> {
     known.history.precommitted(epoch..=epoch).next().or(known.history.permit(epoch))
+}
+
+/// A6: whether every witness that could warn the station has said already that it knew no rival.
+/// `tests/unanimous_model.rs` shows what each condition is for.
+fn is_unanimous(view: View, permit: &Permit) -> bool {
+    let (epoch, settled) = (permit.reading().epoch, permit.settled());
+    let roster = view.known.rosters.at(epoch);
+    // Liars may hide the rosters that seat a newcomer, so those that it only dials count too.
+    let voters = settled.votes.seats().keys(&roster.witnesses);
+    let is_everybodys = voters.len() == roster.witnesses.len()
+        && view.known.peers.keys().all(|witness| voters.contains(witness));
+    // A witness may have lost its disk since an earlier epoch, and a warning under a newer roster
+    // may have come before that roster did.
+    let is_fresh =
+        epoch == view.epoch() && roster.is_common_knowledge(roster.known_since_ms, epoch);
+    (settled.round, settled.generation) == (FIRST_ROUND, roster.generation)
+        && is_fresh
+        && is_everybodys
 }
 
 impl Station {
@@ -61,12 +81,18 @@ impl Station {
             _ if proposals.is_contested(epoch) => refusal(Message::ToWitness(ToWitness::Rivals(
                 proposals.of(epoch).cloned().collect(),
             ))),
-            Some(permit) if self.echoes.has_waited(epoch, permit.reading().level_mm) => {
+            Some(permit) if self.may_sign_by(view, permit) => {
                 Consent::Given(Subject::reading(permit))
             }
             _ if self.echoes.of(epoch).is_some() => Consent::Expected,
             _ => Consent::Undecided,
         }
+    }
+
+    fn may_sign_by(&self, view: View, permit: &Permit) -> bool {
+        let Reading { epoch, level_mm, .. } = permit.reading();
+        self.echoes.has_waited(epoch, level_mm)
+            || (self.echoes.has_echoed(epoch, level_mm) && is_unanimous(view, permit))
     }
 
     /// The settled page that begins here, if it is unsigned and agrees with the archive (K7, K8).

@@ -16,7 +16,7 @@
 //! - An answer that has arrived must be read. A wake follows the mail, but the process may stall between the
 //!   two. The wait therefore ends only at the wake after the one that finds its time over.
 //!
-//! None of this is saved. A station that restarts echoes and waits again.
+//! A unanimous permit spares the wait (`consent.rs`). None of this is saved. A station that restarts echoes and waits again.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -125,11 +125,18 @@ impl Echoes {
         self.by_epoch.get(&epoch).map(|it| &it.checked)
     }
 
+    fn stage(&self, epoch: Epoch, level_mm: i32) -> Option<Stage> {
+        let echoed = self.by_epoch.get(&epoch)?;
+        (echoed.checked.proposal.level_mm == level_mm).then_some(echoed.stage)
+    }
+
+    pub fn has_echoed(&self, epoch: Epoch, level_mm: i32) -> bool {
+        self.stage(epoch, level_mm).is_some_and(|it| it != Stage::Unsent)
+    }
+
     /// Whether it has echoed this level, and then waited for Δ.
     pub fn has_waited(&self, epoch: Epoch, level_mm: i32) -> bool {
-        let echoed =
-            self.by_epoch.get(&epoch).filter(|it| it.checked.proposal.level_mm == level_mm);
-        echoed.is_some_and(|it| it.stage == Stage::Waited)
+        self.stage(epoch, level_mm) == Some(Stage::Waited)
     }
 
     /// Echoes a checked proposal if it is the epoch's first, and only then saves it.
@@ -170,9 +177,9 @@ impl Echoes {
         self.by_epoch.retain(|epoch, _| *epoch >= view.epoch() || is_signable(view, *epoch));
     }
 
-    /// It need not wake to ask for a signature that it holds.
+    /// It need not wake to end its wait, or to ask for a signature that it holds.
     pub fn on_signed(&mut self, epoch: Epoch) {
-        if let Some(echoed) = self.by_epoch.get_mut(&epoch).filter(|it| it.stage == Stage::Waited) {
+        if let Some(echoed) = self.by_epoch.get_mut(&epoch).filter(|it| it.stage != Stage::Unsent) {
             echoed.wake_at_ms = None;
         }
     }

@@ -4,10 +4,10 @@ use basin_reading::{Epoch, Outcome, Reading};
 use basin_threshold::Commitment;
 
 use crate::agreement::Grounded;
-use crate::consensus::Span;
+use crate::consensus::{Phase, Settled, Span, Vote};
 use crate::fixture::{
-    DELTA_MS, PERIOD_MS, Reach, amend, decided, entropy, grounded, proposed, settled, station,
-    witness,
+    DELTA_MS, PERIOD_MS, Reach, amend, decided, entropy, grounded, proposed, settled, signatures,
+    station, witness,
 };
 use crate::log::{self, Deed, Post};
 use crate::machine::{Label, Saved};
@@ -43,6 +43,8 @@ struct Bench {
     /// How far its wall clock has stepped ahead.
     step_ms: u64,
     offered: Option<Commitment>,
+    /// How many it dials.
+    witnesses: usize,
 }
 
 fn node(reach: &Reach, saved: &Saved) -> Node {
@@ -67,7 +69,7 @@ impl Bench {
         let (disk, epoch) = (reach.disks[0].clone(), reach.first_epoch());
         reach.now_ms -= PERIOD_MS;
         let node = node(&reach, &disk);
-        let mut bench = Self { reach, node, disk, epoch, step_ms: 0, offered: None };
+        let mut bench = Self { reach, node, disk, epoch, step_ms: 0, offered: None, witnesses: 4 };
         bench.run(PERIOD_MS);
         bench
     }
@@ -113,7 +115,7 @@ impl Bench {
             Action::Blame(_, offence) => Some(Blame(offence)),
             Action::Send { to, bytes, .. } => match Message::decode(&bytes).unwrap() {
                 Message::ToWitness(ToWitness::Echo(echo)) => {
-                    assert_eq!(to.len(), 4, "an echo goes to every witness");
+                    assert_eq!(to.len(), self.witnesses, "an echo goes to every witness");
                     let did = if echo.has_prevotes() { EchoWithPrevotes } else { Echo };
                     Some(did(echo.proposal.level_mm))
                 }
@@ -182,6 +184,20 @@ impl Bench {
         ShownPermit::Precommits(Precommits { level_mm, round, generation, votes })
     }
 
+    /// Whether it signs level 7 without a wait, by a permit with all four precommits that is changed so.
+    fn signs_at_once(mut self, change: impl Fn(&mut Settled<Verdict>)) -> bool {
+        let roster = self.reach.known.rosters.at(self.epoch);
+        let mut it = settled(roster, Span::one(self.epoch), proposed(roster, self.epoch, 7));
+        change(&mut it);
+        let scope = self.reach.known.rosters.get(it.generation).unwrap().scope;
+        it.votes = signatures(&Vote(Phase::Precommit, it.ballot()), scope, witness, 0..4);
+        let permit = ShownPermit::Whole(Box::new(it));
+        assert_eq!(self.invite(Some(permit.clone()))[1..], [SaveProposals, SavePermit, Offer]);
+        let at_once = self.call(permit) == [Share];
+        assert!(at_once || self.wait() == [Share], "it does not sign after the wait either");
+        at_once
+    }
+
     fn send_call(&mut self, permit: Option<ShownPermit>, attempt: Option<Attempt>) -> Vec<Did> {
         let call = Call { topic: Topic::Reading(self.epoch), sharing: 1, attempt };
         self.show(ToStation::Signing { permit, call })
@@ -218,6 +234,40 @@ fn a6_a_share_follows_the_echo_by_delta_and_the_saved_permit() {
     let mut bench = Bench::new().called();
     assert_eq!(bench.run(DELTA_MS), []);
     assert_eq!(bench.run(1), [Share]);
+}
+
+#[test]
+fn a6_only_every_witnesss_precommit_in_round_0_of_the_open_epoch_spares_the_wait() {
+    assert!(Bench::new().signs_at_once(|_| {}));
+    assert!(!Bench::new().signs_at_once(|it| it.round = 8 * DELTA_MS));
+    let mut bench = Bench::new();
+    bench.run(PERIOD_MS);
+    assert!(!bench.signs_at_once(|_| {}));
+}
+
+#[test]
+fn a6_a_permit_spares_the_wait_only_under_the_epochs_roster_if_that_was_known_before_the_tick() {
+    let signs_at_once = |before_the_tick_ms, generation| {
+        let mut bench = Bench::new();
+        bench.epoch += 1;
+        bench.run(PERIOD_MS - before_the_tick_ms);
+        let roster = bench.amend(bench.epoch);
+        bench.hear(roster);
+        bench.run(before_the_tick_ms + DELTA_MS);
+        bench.signs_at_once(|it| it.generation = generation)
+    };
+    assert!(signs_at_once(DELTA_MS, 1));
+    assert!(!signs_at_once(DELTA_MS - 1, 1) && !signs_at_once(DELTA_MS, 0));
+}
+
+#[test]
+fn a6_a_witness_that_the_station_dials_and_the_permit_lacks_keeps_the_wait() {
+    let mut bench = Bench::new();
+    let change = Change::AddWitness(crate::fixture::member(witness(4).key()));
+    let coming = amend(&mut bench.reach.known.rosters, bench.epoch + 9, change);
+    bench.hear(Message::Rosters(Vec::from_iter(coming.amendment.clone())));
+    bench.witnesses = 5;
+    assert!(!bench.signs_at_once(|_| {}));
 }
 
 #[test]

@@ -33,6 +33,8 @@ pub struct Joining {
     pub permitted: BTreeSet<NodeKey>,
     /// It is known once there is a proposal.
     begin_ms: Option<u64>,
+    /// Until then the first coordinator keeps its calls back, unless the permit is unanimous (A6).
+    calls_by_ms: Option<u64>,
     unsent: Option<Grounded>,
     sent_mm: Option<i32>,
 }
@@ -56,7 +58,21 @@ impl Joining {
         let late_ms = instance.last_call_ms() + if is_on_duty { 0 } else { wait_ms };
         let join_ms = now_ms.min(late_ms) + wait_ms;
         self.begin_ms = Some(if is_first { now_ms } else { join_ms });
+        // Without the last precommit the stations must wait for Δ anyway, so this delays no share.
+        let are_all_up = viewers.len() == roster.witnesses.len();
+        self.calls_by_ms = (is_first && are_all_up).then(|| now_ms + roster.delta_ms() / 2);
         self.unsent = Some(grounded.clone());
+    }
+
+    pub fn awaits_precommits(&self) -> bool {
+        self.calls_by_ms.is_some()
+    }
+
+    /// Ends the wait for the last precommits, if they are in or their time is over.
+    pub fn review_the_permit(&mut self, view: View, epoch: Epoch) {
+        let witnesses = view.known.rosters.at(epoch).witnesses.len();
+        let votes = view.known.history.permit(epoch).map(|it| it.settled().votes.0.len());
+        self.calls_by_ms.take_if(|by_ms| votes == Some(witnesses) || *by_ms <= view.now.unix_ms);
     }
 
     pub fn begin_ms(&self) -> Option<u64> {
@@ -86,7 +102,7 @@ impl Joining {
     }
 
     pub fn wake_at_ms(&self) -> Option<u64> {
-        self.unsent.as_ref().and(self.begin_ms)
+        self.unsent.as_ref().and(self.begin_ms).or(self.calls_by_ms)
     }
 
     /// Sends the proposal to each station whose echo is missing. It does so even if the epoch is

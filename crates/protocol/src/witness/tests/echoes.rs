@@ -98,6 +98,42 @@ fn a7_an_echo_is_answered_with_the_reading_or_once_an_epoch_with_the_record_of_i
     assert_eq!(answered, [vec![record.clone()], vec![], vec![record]]);
 }
 
+/// What witness 0 does when a precommit of round 0 shows it the prevotes for level 100.
+fn on_prevotes(reach: &Reach, has_opened_the_epoch: bool) -> Vec<&'static str> {
+    use consensus::{Message::Precommit, Phase, Vote};
+    let (roster, mut own) =
+        (reach.known.rosters.charter(), Witness::new(witness(0), &Saved::new(), 0));
+    if has_opened_the_epoch {
+        own.wake(reach.view());
+    }
+    let mut lock = settled(roster, Span::one(reach.first_epoch()), first_level(reach));
+    let precommit = lock.votes.0[&0];
+    lock.votes = signatures(&Vote(Phase::Prevote, lock.ballot()), roster.scope, witness, 0..3);
+    let message = ToWitness::Epochs(Precommit(lock, precommit));
+    let effects = own.receive(reach.view(), witness(0).key(), message).unwrap();
+    let name = |effect| match effect {
+        Effect::Proposed(_) => Some("save"),
+        Effect::Send(_, Message::ToStation(ToStation::Conflict(_))) => Some("show"),
+        Effect::Send(_, Message::ToWitness(ToWitness::Epochs(Precommit(..)))) => Some("precommit"),
+        _ => None,
+    };
+    effects.into_iter().filter_map(name).collect()
+}
+
+#[test]
+fn c2_a_precommit_of_round_0_follows_its_saved_proposal_even_in_an_epoch_that_is_shed() {
+    let reach = &Reach::founded(4);
+    assert_eq!(on_prevotes(reach, true), ["save", "precommit"]);
+    assert_eq!(on_prevotes(reach, false), ["show", "save", "precommit"]);
+}
+
+#[test]
+fn c2_a_witness_that_knows_a_rival_makes_no_precommit_in_round_0() {
+    let reach = &mut Reach::founded(4);
+    echo(reach, 101, true);
+    assert_eq!(on_prevotes(reach, true), ["save"]);
+}
+
 fn with_a_permit() -> (Reach, Epoch) {
     let mut reach = Reach::founded(4);
     let first = reach.first_epoch();
