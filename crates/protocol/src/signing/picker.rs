@@ -51,7 +51,7 @@ impl Picker {
         let can_outlast_the_liars = is_on_duty && now_ms <= self.hurry_from_ms + self.delta_ms;
         self.doubts_until_ms = match can_outlast_the_liars {
             true => self.hurry_from_ms.saturating_sub(self.delta_ms),
-            false => u64::MAX,
+            false => deadline_ms,
         };
         self
     }
