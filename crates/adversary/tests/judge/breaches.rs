@@ -188,6 +188,12 @@ fn a6_a_share_beside_a_rival_is_found() {
     for is_saved in [true, false] {
         let mut trial = Trial::signing(&WITNESSES[1..]);
         trial.bugs.borrow_mut().ignore_warnings = true;
+        // There is a wait only if the permit is not unanimous.
+        let is_a_precommit = |it| {
+            use basin_protocol::consensus::Message::Precommit;
+            matches!(it, Message::ToWitness(ToWitness::Epochs(Precommit(..))))
+        };
+        trial.omit(&WITNESSES[3..], u64::MAX, sends(is_a_precommit));
         let (epoch, world) = (trial.world.epoch(), &mut trial.world);
         let permit = world.forge_permit((&WITNESSES[1..], 0), (epoch, 0), Vec::new());
         let rival = &permit.value.grounded().unwrap().proposal;

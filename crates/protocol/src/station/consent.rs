@@ -1,6 +1,8 @@
 //! What a station may sign (S1). Every share that it gives passes through here.
 
-use basin_reading::{Epoch, Outcome, Reading};
+use std::collections::BTreeSet;
+
+use basin_reading::{Epoch, NodeKey, Outcome, Reading};
 
 use super::{Station, is_signable};
 use crate::challenge;
@@ -31,13 +33,13 @@ pub fn permit<'a>(View { known, .. }: View<'a>, epoch: Epoch) -> Option<&'a Perm
 
 /// A6: whether every witness that could warn the station has said already that it knew no rival.
 /// `tests/unanimous_model.rs` shows what each condition is for.
-fn is_unanimous(view: View, permit: &Permit) -> bool {
+fn is_unanimous(view: View, permit: &Permit, told: &BTreeSet<NodeKey>) -> bool {
     let (epoch, settled) = (permit.reading().epoch, permit.settled());
     let roster = view.known.rosters.at(epoch);
     // Liars may hide the rosters that seat a newcomer, so those that it only dials count too.
     let voters = settled.votes.seats().keys(&roster.witnesses);
     let is_everybodys = voters.len() == roster.witnesses.len()
-        && view.known.peers.keys().all(|witness| voters.contains(witness));
+        && view.known.peers.keys().chain(told).all(|witness| voters.contains(witness));
     // A witness may have lost its disk since an earlier epoch, and a warning under a newer roster
     // may have come before that roster did.
     let is_fresh =
@@ -92,7 +94,7 @@ impl Station {
     fn may_sign_by(&self, view: View, permit: &Permit) -> bool {
         let Reading { epoch, level_mm, .. } = permit.reading();
         self.echoes.has_waited(epoch, level_mm)
-            || (self.echoes.has_echoed(epoch, level_mm) && is_unanimous(view, permit))
+            || self.echoes.told(epoch, level_mm).is_some_and(|it| is_unanimous(view, permit, it))
     }
 
     /// The settled page that begins here, if it is unsigned and agrees with the archive (K7, K8).

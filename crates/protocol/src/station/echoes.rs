@@ -18,10 +18,10 @@
 //!
 //! A unanimous permit spares the wait (`consent.rs`). None of this is saved. A station that restarts echoes and waits again.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
-use basin_reading::Epoch;
+use basin_reading::{Epoch, NodeKey};
 
 use super::is_signable;
 use crate::agreement::{Echo, Grounded, Instance};
@@ -55,6 +55,8 @@ struct Echoed {
     instance: Instance,
     stage: Stage,
     has_sent_prevotes: bool,
+    /// The witnesses that have been sent the echo.
+    told: BTreeSet<NodeKey>,
     /// When the stage may be over. After the wait, when to ask for the signature.
     wake_at_ms: Option<u64>,
 }
@@ -84,6 +86,7 @@ impl Echoed {
         let spare_ms = DELTAS_TO_SPARE * roster.delta_ms();
         self.has_sent_prevotes |= now_ms >= self.instance.last_call_ms().saturating_add(spare_ms);
         self.stage = Stage::Leaving;
+        self.told.extend(view.known.peers.keys());
         Some(self.message(view, self.has_sent_prevotes))
     }
 
@@ -125,18 +128,18 @@ impl Echoes {
         self.by_epoch.get(&epoch).map(|it| &it.checked)
     }
 
-    fn stage(&self, epoch: Epoch, level_mm: i32) -> Option<Stage> {
-        let echoed = self.by_epoch.get(&epoch)?;
-        (echoed.checked.proposal.level_mm == level_mm).then_some(echoed.stage)
+    fn of_level(&self, epoch: Epoch, level_mm: i32) -> Option<&Echoed> {
+        self.by_epoch.get(&epoch).filter(|it| it.checked.proposal.level_mm == level_mm)
     }
 
-    pub fn has_echoed(&self, epoch: Epoch, level_mm: i32) -> bool {
-        self.stage(epoch, level_mm).is_some_and(|it| it != Stage::Unsent)
+    /// The witnesses whose answers it would wait for, if it has echoed this level.
+    pub fn told(&self, epoch: Epoch, level_mm: i32) -> Option<&BTreeSet<NodeKey>> {
+        self.of_level(epoch, level_mm).filter(|it| it.stage != Stage::Unsent).map(|it| &it.told)
     }
 
     /// Whether it has echoed this level, and then waited for Δ.
     pub fn has_waited(&self, epoch: Epoch, level_mm: i32) -> bool {
-        self.stage(epoch, level_mm) == Some(Stage::Waited)
+        self.of_level(epoch, level_mm).is_some_and(|it| it.stage == Stage::Waited)
     }
 
     /// Echoes a checked proposal if it is the epoch's first, and only then saves it.
@@ -145,9 +148,15 @@ impl Echoes {
         if let Entry::Vacant(first) = self.by_epoch.entry(proposal.epoch)
             && let Some(instance) = proposal.instance(&view.known.rosters)
         {
-            let (checked, stage) = (checked.clone(), Stage::Unsent);
-            let new =
-                Echoed { checked, instance, stage, has_sent_prevotes: false, wake_at_ms: None };
+            let (checked, stage, told) = (checked.clone(), Stage::Unsent, BTreeSet::new());
+            let new = Echoed {
+                checked,
+                instance,
+                stage,
+                has_sent_prevotes: false,
+                told,
+                wake_at_ms: None,
+            };
             effects.extend(first.insert(new).send(view, &mut self.next_late_ms));
         }
         effects.extend(view.lacks_proposal(proposal).then(|| Effect::Proposed(proposal.clone())));
