@@ -22,4 +22,6 @@ The figures are from `basin-sim measure --links field --liars 14 --lie patient -
 
 ## What it does not do
 
+Probes end at the deadline. When they went on, a silent station that was never called was not invited again, and so was not sent an old permit.
+
 Liars with clean records are not suspects. They can spoil 14 attempts in a row, once, and after the overtime that epoch is late. A dry run during the overtime would not find them, since they can behave in it.
