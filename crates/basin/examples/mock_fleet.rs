@@ -63,7 +63,7 @@ fn station(reach: u16, seat: u16, began_ms: u64) -> StationHealth {
         disk_mb: 8000,
         data_kb: 1_400_000 + 3000 * u64::from(seat),
         up_s: 600_000,
-        warning: None,
+        warnings: Default::default(),
     };
     let since_ms = began_ms - if cause == Cause::Reporting { 600_000_000 } else { 1_500_000 };
     StationHealth { cause, since_ms, word: Some(Word { vitals, lacks_share: false }) }

@@ -36,8 +36,8 @@ pub struct Vitals {
     pub version: Text<48>,
     /// Why the gauge gives no level.
     pub gauge_fault: Option<Text<120>>,
-    /// The first of its other warnings.
-    pub warning: Option<Warning>,
+    /// The most urgent of its other warnings, in that order. The length bounds what a liar can add to a report.
+    pub warnings: [Option<Warning>; 3],
     pub disk_free_mb: u32,
     /// Zero if the disk could not be measured.
     pub disk_mb: u32,
@@ -53,6 +53,12 @@ pub struct Vitals {
     /// For a witness: how long ago each peer's newest message arrived.
     #[serde(skip)]
     pub silences_ms: Vec<(NodeKey, u64)>,
+}
+
+impl Vitals {
+    pub fn warnings(&self) -> impl Iterator<Item = &Warning> {
+        self.warnings.iter().flatten()
+    }
 }
 
 /// What a station tells the witnesses.

@@ -34,7 +34,7 @@ pub fn vitals(
     Vitals {
         version: Text::new(metrics::build()),
         gauge_fault: gauge_fault.map(Text::from),
-        warning: most_urgent(&archive.status().warnings).cloned(),
+        warnings: most_urgent(&archive.status().warnings),
         disk_free_mb,
         disk_mb,
         data_kb: (counters.sent_bytes + counters.received_bytes) / 1000,
@@ -43,9 +43,10 @@ pub fn vitals(
     }
 }
 
-/// Vitals have room for one warning, so advice must not hide a command that the reach waits for.
-fn most_urgent(warnings: &[Warning]) -> Option<&Warning> {
-    warnings.iter().filter(|it| !matches!(it, Warning::NoLevel(_))).min_by_key(|it| match it {
+/// Vitals have room for a few warnings, so advice must not hide a command that the reach waits for.
+fn most_urgent(warnings: &[Warning]) -> [Option<Warning>; 3] {
+    let mut all = Vec::from_iter(warnings.iter().filter(|it| !matches!(it, Warning::NoLevel(_))));
+    all.sort_by_key(|it| match it {
         Warning::Unsure { .. } | Warning::NoMark { .. } | Warning::ForgotRecord { .. } => 0,
         Warning::ForgotEpoch { .. }
         | Warning::FewShares { .. }
@@ -56,7 +57,8 @@ fn most_urgent(warnings: &[Warning]) -> Option<&Warning> {
         Warning::EpochUnclosed { .. } | Warning::EpochUnsigned { .. } => 2,
         Warning::SlowReports { .. } | Warning::NotRebuildable => 4,
         _ => 3,
-    })
+    });
+    std::array::from_fn(|at| all.get(at).copied().cloned())
 }
 
 /// A witness's signed report, as metrics.
@@ -115,7 +117,8 @@ mod tests {
             Warning::Unsure { reach, generation: 0, why: "".into() },
         ];
         for count in 1..=warnings.len() {
-            assert_eq!(most_urgent(&warnings[..count]), warnings.get(count - 1));
+            let told = most_urgent(&warnings[..count]);
+            assert!(told.iter().flatten().eq(warnings[..count].iter().rev().take(3)));
         }
     }
 }

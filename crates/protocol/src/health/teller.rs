@@ -75,15 +75,15 @@ impl Teller {
         let old = &self.word.vitals;
         let has_new_fault = (new.gauge_fault.is_some() && old.gauge_fault.is_none())
             || (*lacks_share && !self.word.lacks_share);
-        let has_new_text = (&new.version, &new.gauge_fault, &new.warning)
-            != (&old.version, &old.gauge_fault, &old.warning);
+        let has_new_text = (&new.version, &new.gauge_fault, &new.warnings)
+            != (&old.version, &old.gauge_fault, &old.warnings);
         // Figures age quickly just after a start, and while a disk is filling fast.
         let has_new_figures =
             new.up_s / 4 > old.up_s.max(4) || new.disk_free_mb < old.disk_free_mb / 2;
         // Half of the debt is kept for taking a complaint back, or a mended reach would need work
         // for minutes more.
         let is_mended = (self.word.lacks_share && !lacks_share)
-            || (old.warning.is_some() && new.warning.is_none());
+            || new.warnings().count() < old.warnings().count();
         has_new_fault
             || (is_mended && self.debt_bytes < MAX_DEBT_BYTES)
             || ((has_new_text || has_new_figures) && self.debt_bytes < MAX_DEBT_BYTES / 2)

@@ -217,7 +217,7 @@ fn a_warning_that_was_told_is_withdrawn_as_soon_as_it_ends() {
         trouble: "dam1.example.org:7000: it does not answer".into(),
     };
     let vitals = |epoch: Epoch| Vitals {
-        warning: epoch.is_multiple_of(2).then(|| warning.clone()),
+        warnings: [epoch.is_multiple_of(2).then(|| warning.clone()), None, None],
         ..sound()
     };
     for count in [4, 7] {
@@ -225,7 +225,7 @@ fn a_warning_that_was_told_is_withdrawn_as_soon_as_it_ends() {
         let mut teller = Teller::default();
         for epoch in 1000..2000 {
             let (word, _) = teller.tell(epoch, vitals(epoch), false, witnesses(count));
-            assert!(word.vitals.warning <= vitals(epoch).warning, "{epoch}");
+            assert!(word.vitals.warnings <= vitals(epoch).warnings, "{epoch}");
         }
     }
 }

@@ -67,10 +67,10 @@ fn the_warnings_of_nodes_that_work_are_quoted_once_each() {
     let mut report = report(0);
     assert_eq!(agreed(report.clone()).condition(), "good");
     for station in &mut report.stations[..2] {
-        station.word.as_mut().unwrap().vitals.warning = Some(Warning::NoShare);
+        station.word.as_mut().unwrap().vitals.warnings[1] = Some(Warning::NoShare);
     }
     let view = agreed(report.clone());
-    report.vitals.warning =
+    report.vitals.warnings[0] =
         Some(Warning::Unreachable { name: "s11".into(), trouble: "its address".into() });
     assert_eq!(beside(Err(Absence::Starting), 0, report).notes, view.notes);
     assert_eq!(
@@ -86,7 +86,7 @@ fn the_warnings_of_nodes_that_work_are_quoted_once_each() {
 #[test]
 fn a_warning_that_names_a_dead_witness_is_shown_if_it_says_more_than_that() {
     let mut report = report(0);
-    report.vitals.warning = Some(Warning::Unsure {
+    report.vitals.warnings[0] = Some(Warning::Unsure {
         reach: rosters().charter().reach,
         generation: 0,
         why: ", and waits until s11 answers".into(),

@@ -72,8 +72,10 @@ pub struct StationView {
 fn worded<S: Serializer>(says: &Option<Vitals>, serializer: S) -> Result<S::Ok, S::Error> {
     let mut json = json!(says);
     if let Some(vitals) = says {
-        json["warning"] = json!(vitals.warning.as_ref().map(ToString::to_string));
-        json["warning_code"] = json!(vitals.warning.as_ref().map(Warning::code));
+        json["warning"] = json!(vitals.warnings().next().map(ToString::to_string));
+        json["warning_code"] = json!(vitals.warnings().next().map(Warning::code));
+        json["warnings"] = vitals.warnings().map(ToString::to_string).collect();
+        json["warning_codes"] = vitals.warnings().map(|it| json!(it.code())).collect();
     }
     json.serialize(serializer)
 }
@@ -275,7 +277,7 @@ impl<'a> Jury<'a> {
 fn usable(report: HealthReport, roster: &KnownRoster, now_ms: u64) -> Answer {
     let off_ms = report.time_ms.abs_diff(now_ms);
     let is_within = |epochs| off_ms <= Attested::FRESH_MS + epochs * roster.schedule.period_ms;
-    if let Some(Warning::Parked(means)) = report.vitals.warning
+    if let Some(Warning::Parked(means)) = report.vitals.warnings[0]
         && is_within(HealthReport::PARKED_EPOCHS.into())
     {
         Err(Absence::Parked(means))

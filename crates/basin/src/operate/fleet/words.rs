@@ -21,7 +21,7 @@ pub fn why(cause: Option<Cause>, says: Option<&Vitals>) -> String {
         Some(words) => format!("{finding}; it says \"{words}\""),
         None => finding.to_owned(),
     };
-    let warning = says.and_then(|it| Some(it.warning.as_ref()?.to_string()));
+    let warning = says.and_then(|it| Some(it.warnings().next()?.to_string()));
     let gauge_fault = says.and_then(|it| Some(it.gauge_fault.as_ref()?.to_string()));
     match cause {
         Cause::Reporting => "reports on time".into(),
@@ -92,7 +92,7 @@ pub fn notes(view: &ReachView, has_key: bool, is_confirmed: bool) -> Vec<String>
     }
     let mut warnings = BTreeMap::<_, Vec<_>>::new();
     for (name, says) in nodes {
-        if let Some(warning) = says.as_ref().and_then(|it| it.warning.as_ref()) {
+        for warning in says.iter().flat_map(Vitals::warnings) {
             warnings.entry(warning).or_default().push(name);
         }
     }

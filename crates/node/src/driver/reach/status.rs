@@ -86,7 +86,9 @@ impl Reach {
         self.showing.hurry();
         let (counters, up) = self.links.usage();
         let mut vitals = health::vitals(&self.archive, self.gauge_fault(), &counters, up);
-        vitals.warning = parked.or(vitals.warning.filter(|it| !matches!(it, Warning::Parked(_))));
+        let others = vitals.warnings().filter(|it| !matches!(it, Warning::Parked(_)));
+        let told = Vec::from_iter(parked.iter().chain(others).cloned());
+        vitals.warnings = std::array::from_fn(|at| told.get(at).cloned());
         // A reading waits for three of a witness's syncs in a row.
         vitals.is_disk_slow = self.role == Role::Witness
             && self.commits.often_take_over(SLOW_COMMIT.max(self.period() / 3));
