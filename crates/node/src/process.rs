@@ -24,12 +24,13 @@ pub(crate) use self::original::exit_if_a_copy;
 use crate::files;
 use crate::mail::Bell;
 
-/// Raises the limit on open files as far as it goes, and keeps secrets out of core dumps.
-pub fn set_limits() {
+/// Raises the limit on open files as far as it goes, and keeps secrets out of core dumps. Returns that limit.
+pub fn set_limits() -> u64 {
     let files = getrlimit(Resource::Nofile);
     // A node that is refused either can still do its work.
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).ok();
     setrlimit(Resource::Core, Rlimit { current: Some(0), ..getrlimit(Resource::Core) }).ok();
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
 /// Flags that signals set, before they ring the bell.

@@ -29,8 +29,10 @@ use crate::shared::system::{now_ms, say};
 use crate::shared::versions::Spoken;
 use crate::shared::{reported, show};
 
-/// Keeps the open sockets under the usual limit of 1,024.
-const REACHES_AT_ONCE: usize = 12;
+/// A server that hangs holds up each batch of so many. Larger batches would queue at the witnesses.
+const MOST_REACHES_AT_ONCE: u64 = 64;
+/// The sockets that one reach may have open, with room for a large reach.
+const FILES_OF_A_REACH: u64 = 85;
 /// For the next reading, where only that can show whose clock is right.
 const LONGEST_WAIT_MS: u64 = 30_000;
 const BLANK: &str = "-";
@@ -52,7 +54,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let reaches = stream::iter(args.source.reaches().await?);
-    let mut surveys: Vec<_> = reaches.map(Survey::take).buffered(REACHES_AT_ONCE).collect().await;
+    let mut surveys: Vec<_> = reaches.map(Survey::take).buffered(reaches_at_once()).collect().await;
     explain_stops(&mut surveys).await;
     // A closed pipe must not hide a failure.
     let said = match args.json {
@@ -76,6 +78,11 @@ pub async fn run(args: Args) -> Result<()> {
     let stopped = Vec::from_iter(stopped.map(|it| it.reach.id.to_string()));
     ensure!(args.json || stopped.is_empty(), "no new readings from {}", stopped.join(", "));
     said
+}
+
+/// Raises the limit on open files, and stays under it.
+fn reaches_at_once() -> usize {
+    (basin_node::set_limits() / FILES_OF_A_REACH).clamp(1, MOST_REACHES_AT_ONCE) as usize
 }
 
 /// Asks the witnesses of each stopped reach for the cause.
