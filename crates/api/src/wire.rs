@@ -380,6 +380,9 @@ pub struct EventJson {
     /// For a follower: what the server's clock showed when it sent this, which shows a backed-up stream.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clock_ms: Option<u64>,
+    /// For a follower: the server is a witness that has parked the reach, and so has no news to ask for.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub parked: bool,
 }
 
 /// An event as a stream carries it, with its epoch's scale by the server's rosters. That is not signed, and

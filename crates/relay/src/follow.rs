@@ -123,6 +123,7 @@ async fn follow(reach: &Arc<Reach>, source: &str) {
     while reach.sources().contains(source) {
         let ended = listen(reach, source, &mut retry).await;
         lock(&reach.heard).remove(source);
+        reach.parked.set(source, false);
         if let Err(fault) = ended {
             rest_after(fault, reach, source, retry).await;
             retry = SLOWEST_RETRY.min(retry * 2);
@@ -188,7 +189,8 @@ async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Resul
     for count in 1.. {
         let event = reports::next_event(reach, &mut events, patience).await?;
         let mut has_backed_up = false;
-        if let Ok(EventJson { outcome, clock_ms: Some(clock_ms), .. }) = event.json() {
+        if let Ok(EventJson { outcome, clock_ms: Some(clock_ms), parked, .. }) = event.json() {
+            reach.parked.set(source, parked);
             let shown_ms = clock_ms.saturating_sub(opened.elapsed().as_millis() as u64);
             opened_ms = shown_ms.max(opened_ms);
             // The source's clock can make the first seem so, and the relay's the second.
@@ -263,7 +265,8 @@ async fn take_latest(reach: &Arc<Reach>, source: &str) -> Result<(), Fault> {
                 timeout(EVIDENCE_WAIT, evidence).await.ok();
             }
             let _turn = reach.turn.lock().await;
-            admit_outcome(reach, EventJson { outcome, proof: None, clock_ms: None }).await
+            admit_outcome(reach, EventJson { outcome, proof: None, clock_ms: None, parked: false })
+                .await
         }
         Err(ClientError::Refused { code: Code::NoReading, .. }) => Ok(()),
         Err(error) => Err(error.into()),

@@ -22,6 +22,7 @@ pub async fn follow(reach: &Arc<Reach>, witness: &str) {
     let (period, mut cursor) =
         (Duration::from_millis(reach.archive.schedule().period_ms), LateCursor::default());
     loop {
+        reach.parked.wait_for(witness).await;
         match copy(reach, witness, cursor).await {
             Ok(next) if next != cursor => {
                 cursor = next;

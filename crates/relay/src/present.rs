@@ -56,6 +56,7 @@ async fn keep_asking(
     }
     let (archive, path) = (&reach.archive, reach.path(format!("present?nonce={nonce}")));
     loop {
+        reach.parked.wait_for(&source).await;
         let answers = reach.services.client.get_json::<Vec<PresentJson>>(&source, &path).await;
         let answers = answers.into_iter().flatten().map(SignedPresent::from);
         for answer in answers.filter(|it| archive.awaits_answer(nonce, &it.witness)) {

@@ -124,6 +124,7 @@ pub async fn fill(reach: &Arc<Reach>, source: &str, ages: Range<u64>, turns: Opt
     let (stopped, started) = (reach.archive.newest(0..=Epoch::MAX), reach.archive.open_epoch());
     let mut doubted = stopped.map_or(0..0, |it| it..started.saturating_add(1));
     loop {
+        reach.parked.wait_for(source).await;
         let open = reach.archive.open_epoch();
         let end = open.saturating_sub(ages.start);
         // Reports that the disk refuses are soon dropped from memory, so they must not close a gap.

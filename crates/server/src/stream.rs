@@ -28,6 +28,7 @@ use axum::http::{HeaderMap, Request};
 use axum::response::{IntoResponse, Response};
 use basin_api::wire::{Encoded, EventJson, ProofJson, ScaledEventJson, WITH_REPORTS};
 use basin_archive::{Archive, Keyed, ReportCursor, now_ms};
+use basin_reading::warning::Warning;
 use basin_reading::{ChainPosition, Epoch, Outcome, Page};
 use bytes::Bytes;
 use futures_util::stream::{self, Stream, StreamExt};
@@ -382,8 +383,11 @@ impl Cursor {
             let (outcome, proof) =
                 (self.archive.json(epoch, outcome), proof.flatten().map(Encoded));
             let clock_ms = self.follower.is_some().then(now_ms);
+            let is_parked = |it: &Warning| matches!(it, Warning::Parked(_));
+            let parked =
+                self.follower.is_some() && self.archive.status().warnings.iter().any(is_parked);
             let (event, scale) =
-                (EventJson { outcome, proof, clock_ms }, self.archive.scale_at(epoch));
+                (EventJson { outcome, proof, clock_ms, parked }, self.archive.scale_at(epoch));
             write_event(text, &format!("id: {epoch}"), &ScaledEventJson { event, scale });
             self.next = epoch + 1;
         }

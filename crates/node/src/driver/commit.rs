@@ -196,6 +196,11 @@ impl<T> Commits<T> {
         slow.len() >= half || (quick.len() < half && (is_overdue || !slow.is_empty()))
     }
 
+    /// What the last commit took, or the one under way if that is more.
+    pub fn last_took(&self) -> Option<Duration> {
+        self.durations[0].max(self.under_way.as_ref().map(|it| it.began.elapsed()))
+    }
+
     fn end(&mut self, disk: Box<Disk>) -> Vec<T> {
         self.durations.rotate_right(1);
         self.durations[0] = self.under_way.as_ref().map(|it| it.began.elapsed());

@@ -135,11 +135,13 @@ impl State {
         // A wait for a thread lengthens the other two delays, which say more only if they are far longer.
         let other = if link.1 > disk.1 { link } else { disk };
         let (short_of, pressure) = if other.1 > 4.0 * cpu.1 { other } else { cpu };
+        let busy = usage.busy.div_duration_f64(passed * scheduler.threads);
         let late = samples.iter().filter(|it| !it.is_on_time).count();
         Load {
             pressure,
-            short_of,
-            busy: usage.busy.div_duration_f64(passed * scheduler.threads),
+            // So does a peer's, and witnesses of one size run short together.
+            short_of: if busy > 0.5 && short_of == Means::Link { Means::Cpu } else { short_of },
+            busy,
             is_late: 10 * late > samples.len(),
         }
     }

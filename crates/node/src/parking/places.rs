@@ -12,6 +12,8 @@ const LEAST_PLACES: f64 = 2.0;
 /// Places are added only below this pressure, and while the threads have this much to spare.
 const CALM: f64 = 0.5;
 const BUSY: f64 = 0.88;
+/// Threads that are less busy than this show that a cut went too far.
+const IDLE: f64 = 0.3;
 /// A review adds this part, and twice as much after each [`PROBING_REVIEWS`] beyond the last limit.
 const GROWTH: f64 = 0.02;
 const PROBING_REVIEWS: u32 = 3;
@@ -49,6 +51,7 @@ struct Limit {
     /// The places at which it was last strained.
     too_many: f64,
     probes: u32,
+    has_just_cut: bool,
     pressure: f64,
     /// How busy it was at each review since the last cut, the newest first.
     busy: [Option<f64>; 6],
@@ -69,7 +72,7 @@ impl Places {
         } else if limit.has_gone(load) {
             limit.places = f64::MAX;
         } else if load.pressure < CALM && load.busy < BUSY {
-            limit.grow();
+            limit.grow(load);
         }
         if limit.places >= reaches as f64 {
             (self.limit, self.patient_reviews) = (None, WAKING_REVIEWS);
@@ -84,8 +87,9 @@ impl Places {
         let has_lasted = self.strained_reviews >= 2 && self.patient_reviews == 0;
         if has_lasted && load.is_late && is_its_own && reaches > FEW_REACHES {
             let (places, Load { short_of, .. }) = (reaches as f64, load);
-            let (pressure, busy) = (0.0, [None; _]);
-            let limit = Limit { places, short_of, too_many: places, probes: 0, pressure, busy };
+            let (probes, has_just_cut, pressure, busy) = Default::default();
+            let limit =
+                Limit { places, short_of, too_many: places, probes, has_just_cut, pressure, busy };
             self.limit.insert(limit).cut(load, precious.min(places - 1.0));
             self.strained_reviews = 0;
         }
@@ -96,9 +100,12 @@ impl Limit {
     fn cut(&mut self, Load { pressure, short_of, .. }: Load, precious: f64) {
         // The queue that the last cut has left may still be emptying.
         let last = std::mem::replace(&mut self.pressure, pressure);
-        if pressure < 0.7 * last {
+        // The link's and the disk's delays also come in up to a period late.
+        let is_stale = std::mem::take(&mut self.has_just_cut) && short_of != Means::Cpu;
+        if pressure < 0.7 * last || is_stale {
             return;
         }
+        self.has_just_cut = true;
         let kept = (1.0 - 0.1 * pressure).max(0.5);
         let stops = self.places > precious || last <= 1.0;
         let least = if stops { precious.min(self.places) } else { 0.0 };
@@ -109,17 +116,21 @@ impl Limit {
 
     /// Whether the same places suddenly take far less of the threads' time, as when the machine gets its cores back.
     fn has_gone(&mut self, load: Load) -> bool {
-        self.pressure = load.pressure;
+        (self.pressure, self.has_just_cut) = (load.pressure, false);
         self.busy.rotate_right(1);
         self.busy[0] = Some(load.busy);
         let before = self.busy[2..].iter().map(|it| it.unwrap_or(0.0)).fold(f64::MAX, f64::min);
         self.short_of == Means::Cpu && load.busy < 0.6 * before
     }
 
-    fn grow(&mut self) {
+    /// A link or a disk gives no sign until it is full, but idle threads do show room.
+    fn grow(&mut self, load: Load) {
         self.probes += u32::from(self.places > self.too_many);
-        let doublings =
-            if self.places < 0.8 * self.too_many { 2 } else { self.probes / PROBING_REVIEWS };
+        let doublings = match self.short_of {
+            Means::Cpu if load.busy < IDLE && load.pressure < CALM / 2.0 => 3,
+            _ if self.places < 0.8 * self.too_many => 2,
+            _ => self.probes / PROBING_REVIEWS,
+        };
         self.places *= 1.0 + GROWTH * f64::from(1 << doublings.min(4));
     }
 }

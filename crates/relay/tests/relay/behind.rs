@@ -165,7 +165,7 @@ fn backed_up(rig: &Rig, witness: usize) -> Router {
     let key = serde_json::to_string(&ProofJson { proof }).unwrap();
     let [first, second] = [rig.first_epoch, rig.first_epoch + 1].map(|epoch| {
         let outcome = rig.group.json(rig.group.reading(epoch));
-        let event = EventJson { outcome, proof: None, clock_ms: Some(now_ms()) };
+        let event = EventJson { outcome, proof: None, clock_ms: Some(now_ms()), parked: false };
         format!("data: {}\n\n", serde_json::to_string(&event).unwrap())
     });
     let period = Duration::from_millis(rig.group.schedule.period_ms);

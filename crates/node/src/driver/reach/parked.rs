@@ -33,11 +33,9 @@ impl Reach {
     }
 
     pub(super) fn report_the_load(&mut self) {
-        let period = self.period();
         if let Some(seat) = self.seat.as_mut().filter(|_| self.archive.earliest_epoch().is_some()) {
             let link = self.links.with(|transport, now| transport.link_delay(now));
-            let delays =
-                Delays { link, disk: self.commits.often_take_over(period / 10).then_some(period) };
+            let delays = Delays { link, disk: self.commits.last_took() };
             seat.report(self.machine.outlook(), delays, self.delta);
         }
     }
