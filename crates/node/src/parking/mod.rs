@@ -142,7 +142,7 @@ impl State {
             // So does a peer's, and witnesses of one size run short together.
             short_of: if busy > 0.5 && short_of == Means::Link { Means::Cpu } else { short_of },
             busy,
-            is_late: 10 * late > samples.len(),
+            late: late as f64 / samples.len().max(1) as f64,
         }
     }
 

@@ -12,6 +12,8 @@ const LEAST_PLACES: f64 = 2.0;
 /// Places are added only below this pressure, and while the threads have this much to spare.
 const CALM: f64 = 0.5;
 const BUSY: f64 = 0.88;
+/// Threads that are busier than this explain a delay.
+const LOADED: f64 = 0.7;
 /// Threads that are less busy than this show that a cut went too far.
 const IDLE: f64 = 0.3;
 /// A review adds this part, and twice as much after each [`PROBING_REVIEWS`] beyond the last limit.
@@ -31,8 +33,8 @@ pub struct Load {
     pub short_of: Means,
     /// The part of its threads' time that epochs took.
     pub busy: f64,
-    /// Whether a tenth of the served reaches' last epochs had no reading in time.
-    pub is_late: bool,
+    /// The part of the served reaches whose last epoch had no reading in time.
+    pub late: f64,
 }
 
 #[derive(Default)]
@@ -63,7 +65,11 @@ impl Places {
     }
 
     /// A cut stops at the `precious` places, until it is clear that even those are too many.
-    pub fn review(&mut self, load: Load, reaches: usize, precious: f64) {
+    pub fn review(&mut self, mut load: Load, reaches: usize, precious: f64) {
+        // Late epochs are dear, and can keep a witness busy and late with only short delays.
+        if self.limit.is_some() && load.late > 0.5 && load.busy > LOADED {
+            load.pressure = load.pressure.max(1.5);
+        }
         self.patient_reviews = self.patient_reviews.saturating_sub(1);
         self.strained_reviews = if load.pressure > 1.0 { self.strained_reviews + 1 } else { 0 };
         let Some(limit) = &mut self.limit else { return self.begin(load, reaches, precious) };
@@ -83,9 +89,9 @@ impl Places {
 
     /// It parks nothing while epochs are on time, or for a wait that its own work does not explain.
     fn begin(&mut self, load: Load, reaches: usize, precious: f64) {
-        let is_its_own = load.short_of != Means::Cpu || load.busy > 0.7;
+        let is_its_own = load.short_of != Means::Cpu || load.busy > LOADED;
         let has_lasted = self.strained_reviews >= 2 && self.patient_reviews == 0;
-        if has_lasted && load.is_late && is_its_own && reaches > FEW_REACHES {
+        if has_lasted && load.late > 0.1 && is_its_own && reaches > FEW_REACHES {
             let (places, Load { short_of, .. }) = (reaches as f64, load);
             let (probes, has_just_cut, pressure, busy) = Default::default();
             let limit =
