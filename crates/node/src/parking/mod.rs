@@ -118,7 +118,7 @@ impl Parking {
 impl State {
     /// The medians leave out a reach whose own files or peers are slow.
     fn load(&mut self, scheduler: &Scheduler, passed: Duration) -> Load {
-        let (samples, usage) = (std::mem::take(&mut self.samples), scheduler.take_usage());
+        let (samples, usage) = (self.take_samples(), scheduler.take_usage());
         let median = |delay: fn(&Delays) -> Option<Duration>| {
             let mut all = Vec::from_iter(samples.iter().filter_map(|it| delay(&it.delays)));
             all.sort_unstable();
@@ -144,6 +144,12 @@ impl State {
             busy,
             late: late as f64 / samples.len().max(1) as f64,
         }
+    }
+
+    /// Too few say nothing, and wait for the next review.
+    fn take_samples(&mut self) -> Vec<Sample> {
+        const FEWEST: usize = 3;
+        if self.samples.len() < FEWEST { Vec::new() } else { std::mem::take(&mut self.samples) }
     }
 
     fn tell_the_operator(&mut self, short_of: Option<Means>) {

@@ -12,6 +12,8 @@ const LEAST_PLACES: f64 = 2.0;
 /// Places are added only below this pressure, and while the threads have this much to spare.
 const CALM: f64 = 0.5;
 const BUSY: f64 = 0.88;
+/// With this part of the epochs late, a delay does harm.
+const LATE: f64 = 0.1;
 /// Threads that are busier than this explain a delay.
 const LOADED: f64 = 0.7;
 /// Threads that are less busy than this show that a cut went too far.
@@ -91,7 +93,7 @@ impl Places {
     fn begin(&mut self, load: Load, reaches: usize, precious: f64) {
         let is_its_own = load.short_of != Means::Cpu || load.busy > LOADED;
         let has_lasted = self.strained_reviews >= 2 && self.patient_reviews == 0;
-        if has_lasted && load.late > 0.1 && is_its_own && reaches > FEW_REACHES {
+        if has_lasted && load.late > LATE && is_its_own && reaches > FEW_REACHES {
             let (places, Load { short_of, .. }) = (reaches as f64, load);
             let (probes, has_just_cut, pressure, busy) = Default::default();
             let limit =
@@ -103,7 +105,7 @@ impl Places {
 }
 
 impl Limit {
-    fn cut(&mut self, Load { pressure, short_of, .. }: Load, precious: f64) {
+    fn cut(&mut self, Load { pressure, short_of, late, .. }: Load, precious: f64) {
         // The queue that the last cut has left may still be emptying.
         let last = std::mem::replace(&mut self.pressure, pressure);
         // The link's and the disk's delays also come in up to a period late.
@@ -112,7 +114,8 @@ impl Limit {
             return;
         }
         self.has_just_cut = true;
-        let kept = (1.0 - 0.1 * pressure).max(0.5);
+        // One bad moment is no reason to halve the service.
+        let kept = (1.0 - 0.1 * pressure).max(if late > LATE || last > 1.0 { 0.5 } else { 0.9 });
         let stops = self.places > precious || last <= 1.0;
         let least = if stops { precious.min(self.places) } else { 0.0 };
         self.too_many = self.places;

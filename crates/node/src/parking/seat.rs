@@ -35,6 +35,8 @@ pub struct Seat {
     /// Why, and from which epoch on.
     parked: Option<(Means, Epoch)>,
     parked_epochs: u64,
+    /// Since its last report.
+    has_woken: bool,
 }
 
 impl Seat {
@@ -46,8 +48,18 @@ impl Seat {
     ) -> Self {
         let (parking, ringer) = (Arc::clone(parking), ringer.clone());
         let ruling = Arc::new(Mutex::new((Service::Always, Means::Places)));
-        let (is_in_flood, parked, parked_epochs) = Default::default();
-        Self { parking, reach, schedule, ringer, ruling, is_in_flood, parked, parked_epochs }
+        let (is_in_flood, parked, parked_epochs, has_woken) = Default::default();
+        Self {
+            parking,
+            reach,
+            schedule,
+            ringer,
+            ruling,
+            is_in_flood,
+            parked,
+            parked_epochs,
+            has_woken,
+        }
     }
 
     pub fn is_in_flood(&self) -> bool {
@@ -71,7 +83,9 @@ impl Seat {
         (state.period, state.delta) = (Duration::from_millis(self.schedule.period_ms), delta);
         state.reaches.insert(self.reach, Entry { is_in_flood: self.is_in_flood, ruling, ringer });
         if self.parked.is_none() {
-            state.samples.push(Sample { delays, is_on_time: outlook.is_on_time });
+            // The epoch before a waking was parked, not late.
+            let is_on_time = std::mem::take(&mut self.has_woken) || outlook.is_on_time;
+            state.samples.push(Sample { delays, is_on_time });
         }
     }
 
@@ -102,6 +116,7 @@ impl Seat {
         let wakes_ms = schedule.tick_ms(next.unwrap_or(open + LOOK_AHEAD_EPOCHS));
         let is_news = self.parked.is_some() != is_parked;
         if is_news {
+            self.has_woken = !is_parked;
             self.parked_epochs = self.parked_epochs(now_ms);
             self.parked = is_parked.then_some((short_of, open + 1));
         }
