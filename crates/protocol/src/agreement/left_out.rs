@@ -61,7 +61,7 @@ impl LeftOut {
         let before = self.wishes.get(&me).copied().unwrap_or(0);
         let wish = before.max(own).max(joined);
         self.wishes.insert(me, wish);
-        let is_due = wish > before || was_slow || epoch.is_multiple_of(REPEAT_EPOCHS);
+        let is_due = wish > before || epoch.is_multiple_of(REPEAT_EPOCHS);
         (wish > 0 && is_due).then_some(wish)
     }
 

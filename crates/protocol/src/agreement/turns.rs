@@ -71,6 +71,12 @@ impl Turns {
         self.choice.as_ref()
     }
 
+    /// Whether its first bids name two levels.
+    pub fn is_split(&self) -> bool {
+        let mut bids = self.turns.get(&1).into_iter().flat_map(|it| it.bids.values().flatten());
+        bids.next().is_some_and(|first| bids.any(|it| it.level_mm != first.level_mm))
+    }
+
     pub fn has_begun(&self, turn: u8) -> bool {
         self.turns.get(&turn).is_some_and(|it| it.began_ms.is_some())
     }

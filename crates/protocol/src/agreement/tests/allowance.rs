@@ -137,3 +137,18 @@ fn a3_no_overtime_is_given_to_stations_too_few_to_move_the_level() {
     });
     assert!(bids_ms[0] < 2 * DELTA_MS && bids_ms[1] > LAST_CALL_MS, "{bids_ms:?}");
 }
+
+#[test]
+fn a3_a_report_that_comes_in_the_overtime_counts_though_the_wait_for_others_runs_out() {
+    let mut rig = Rig::awaiting(0..8);
+    let list = Vec::from_iter((0..).zip([0, 10, 20, 170, 180]).map(|it| report_of(it.0, it.1)));
+    rig.hear(list.clone());
+    (1..4).for_each(|seat| rig.receive(seat, view(seat, list.clone())).unwrap());
+    rig.run_to(LAST_CALL_MS + HOP_MS).hear(vec![report_of(5, 190)]);
+    assert!(rig.own_bid(1).is_none(), "the level is no longer in doubt");
+    let listed = rig.run_to(PERIOD_MS).sent.iter().find_map(|(_, _, step)| match step {
+        Step::Bid(it) => Some(it.reports.known.len() + it.reports.others.len()),
+        _ => None,
+    });
+    assert_eq!(listed, Some(6));
+}
