@@ -23,7 +23,8 @@ Our first design adopted the second highest count that any witness claimed. On p
 So a witness joins a wish that two have, moves only with a quorum, and blames nothing on a move for two epochs.
 The model in `agreement/left_out.rs` plays 2,000 random games, in which the liar chooses who is slow and what it wishes. It is always left out for good, after at most 20 slow epochs.
 
-At first every slow choice counted, and each had a wish sent. On a fiftieth of a processor that made 5 epochs of 12 late, where the test allows 3. Now a choice counts only if a view was missing or the first bids differed. The figures below are from before that change.
+At first every slow choice counted, and each had a wish sent. On a fiftieth of a processor that made 5 epochs of 12 late, where the test allows 3. To count a missing view or differing bids made 6 late. Now a choice counts only if the first bids differed, which passes.
+The figures below are from before that change. The gain beside `patient` liars came from not waiting for their view, so expect it to be lost.
 
 ## What it gains
 
@@ -43,6 +44,6 @@ Among sleepers with ten times the stalls, 4,000 epochs had no reading out of ran
 ## What is left
 
 - The liar is not left out until it has made up to 20 epochs slow, and it chooses which. A slow choice with another cause moves the rule on, and gives the liar those epochs again.
-- A liar that is not left out can delay its view or its bid by just under Δ/2 for ever.
-- Where views are often late for other reasons, the rule keeps moving, and the liar is left out in one epoch of five.
+- A liar that is not left out can keep the others waiting Δ/2 for its view for ever, as long as it does not split their bids.
+- Where bids often differ for other reasons, the rule keeps moving, and the liar is left out in one epoch of five.
 - While a level is in doubt, a bid also takes reports that no view has. Lying stations can split those bids without a witness.

@@ -42,8 +42,6 @@ pub struct Choosing {
     viewed_ms: Option<u64>,
     /// When it last tried to bid, after it had put that off for want of reports.
     retried_ms: Option<u64>,
-    /// Its first bid lacks a view that it awaited.
-    has_missed_a_view: bool,
     has_bid: bool,
     /// It is time for its first bid, but the reports give no level yet, or one that is in doubt.
     lacks_a_level: bool,
@@ -68,7 +66,6 @@ impl Choosing {
             closed_ms: None,
             viewed_ms: None,
             retried_ms: None,
-            has_missed_a_view: false,
             has_bid: false,
             lacks_a_level: false,
             doubted: Seats::default(),
@@ -96,12 +93,9 @@ impl Choosing {
     }
 
     /// A3: whether over a hop has passed from a quorum of views to its choice, beside any wait for reports.
-    /// That counts only if a view can be the cause, and not a slow link or a busy processor alone.
+    /// That counts only if the first bids differed, since a busy processor makes choices slow too.
     pub fn was_slow(&self) -> bool {
-        let ready_ms = self
-            .retried_ms
-            .or(self.viewed_ms)
-            .filter(|_| self.has_missed_a_view || self.turns.is_split());
+        let ready_ms = self.retried_ms.or(self.viewed_ms).filter(|_| self.turns.is_split());
         let due_ms = ready_ms.map(|it| it + self.instance().hops_ms(1));
         due_ms.is_some_and(|due_ms| self.turns.chosen_ms.is_none_or(|it| it >= due_ms))
     }
@@ -285,7 +279,6 @@ impl Choosing {
     /// The doubt is judged here and not at the closing, since a liar's view can replace the liars' reports.
     fn bid_first(&mut self, at: Context) {
         self.retried_ms = self.lacks_a_level.then_some(at.now.monotonic_ms);
-        self.has_missed_a_view = !at.awaited.witnesses.without(self.viewers()).is_empty();
         let (instance, held) = (self.instance(), self.gathering.reports());
         let hindsight = (at.hindsight)(instance);
         let level_of = |merged: &Reports| {
