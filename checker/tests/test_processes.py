@@ -65,3 +65,22 @@ def test_the_benchmark_measures_everything_and_leaves_nothing_running(tmp_path):
     assert all(figures["station"][x]["mean"] > 0 for x in ("cpu_ms", "sent_bytes", "resident_mib"))
     running = subprocess.run(["ps", "-eww", "-o", "args"], capture_output=True, text=True)
     assert str(kept) not in running.stdout
+
+
+def test_stations_that_share_a_process_sign_beside_liars(tmp_path):
+    skip_if(None if sandbox.is_available() else "needs namespaces")
+    kept, results = tmp_path / "kept", tmp_path / "results.json"
+    options = ["--reaches=2", "--stations=6", "--lying-reaches=1", "--strategy=silent", "--times"]
+    options += ["--processes=1", "--warm-up=1", "--calm-epochs=2"]
+    argv = [sys.executable, "-m", "basincheck.overload", *options, f"--keep={kept}"]
+    done = subprocess.run(
+        sandbox.wrap([*argv, f"--json={results}"]),
+        cwd=runner.PACKAGE_PARENT,
+        capture_output=True,
+        text=True,
+    )
+
+    assert done.returncode == 0 and ", 0 wrong answers" in done.stdout, done.stdout + done.stderr
+    reaches = json.loads(results.read_text())["1 calm"].values()
+    assert {(it["kind"], it["epochs"]) for it in reaches} == {("honest", "##"), ("silent", "##")}
+    assert all(amount > 0 for it in reaches for amount in it["traffic"])

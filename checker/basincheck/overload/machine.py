@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import gzip
 import json
 import math
 import os
@@ -10,6 +11,7 @@ import subprocess
 import urllib.request
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -22,7 +24,7 @@ from . import quota
 
 MOST_STATIONS_IN_A_PROCESS = 2500
 """Each takes six open files."""
-METRICS_TIMEOUT_S = 30
+METRICS_TIMEOUT_S = 3
 
 
 @dataclass(frozen=True)
@@ -34,7 +36,7 @@ class Used:
     """Of each server, and of all the stations together."""
     written_bytes: dict[str, int]
     witnesses: dict[str, dict[str, float]]
-    """The metrics of their links, if they were asked."""
+    """The metrics of their links, if they were asked and have answered."""
     stations: dict[str, Counter[str]]
     """The same, summed over the honest stations of each reach."""
 
@@ -100,7 +102,9 @@ class Machine:
                 stations[reach].update(metrics)
         asked = [it for it in self.own(WITNESS) if asks_witnesses and it.name in pids]
         written = {name: _written_bytes(pid) for name, pid in pids.items()}
-        return Used(at_ms, cpu, written, {it.name: _metrics(it) for it in asked}, stations)
+        with ThreadPoolExecutor() as pool:
+            answers = zip(asked, pool.map(_metrics, asked), strict=True)
+        return Used(at_ms, cpu, written, {it.name: got for it, got in answers if got}, stations)
 
     @contextlib.contextmanager
     def short(self, calm: tuple[Used, Used], times: float | None) -> Iterator[None]:
@@ -114,6 +118,8 @@ class Machine:
                     cores = (after.cpu_ms[name] - before.cpu_ms[name]) / 1000 / seconds
                     limits.enter_context(quota.limited([pid], cores, number * math.ceil(cores)))
                 elif self._options.short_of == "link":
+                    if name not in before.witnesses.keys() & after.witnesses.keys():
+                        raise RigError(f"{name} was too busy in calm to give its metrics")
                     names = [f"basin_{way}_packets_total" for way in ("sent", "received")]
                     now, then = after.witnesses[name], before.witnesses[name]
                     rates = [math.ceil((now[it] - then[it]) / seconds) for it in names]
@@ -144,9 +150,13 @@ def _written_bytes(pid: int) -> int:
 
 
 def _metrics(witness: Process) -> dict[str, float]:
-    """Those without a label, which are of the whole process."""
-    with urllib.request.urlopen(
-        f"http://{witness.http}/metrics", timeout=METRICS_TIMEOUT_S
-    ) as page:
-        lines = [it for it in page.read().decode().splitlines() if it and "{" not in it]
-    return {it.split()[0]: float(it.split()[1]) for it in lines if not it.startswith("#")}
+    """Those without a label, which are of the whole process. Empty if it is too busy to answer."""
+    headers = {"Accept-Encoding": "gzip"}
+    request = urllib.request.Request(f"http://{witness.http}/metrics", headers=headers)
+    try:
+        with urllib.request.urlopen(request, timeout=METRICS_TIMEOUT_S) as page:
+            text = gzip.decompress(page.read()) if page.headers["Content-Encoding"] else page.read()
+    except OSError:
+        return {}
+    lines = (it.split() for it in text.decode().splitlines() if it and "{" not in it)
+    return {words[0]: float(words[1]) for words in lines if words[0] != "#"}
