@@ -3,13 +3,16 @@
 //! It needs no way in to a station. Every wait is a loop of questions, so it outlasts restarts and
 //! partitions.
 
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use basin_api::client::{Client, ClientError};
 use basin_api::wire::ProofJson;
+use basin_archive::lock;
 use basin_protocol::log::{SharingRef, State};
 use basin_protocol::orders::{BadList, List, Order};
 use basin_protocol::report::KeyReport;
@@ -30,6 +33,9 @@ use crate::shared::versions::Spoken;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(250);
+/// Between two rounds of questions to the same witnesses, whichever reaches they are about. A thousand
+/// reaches that each asked four times a second would overload them, and see no answer.
+const ROUND_GAP: Duration = Duration::from_millis(5);
 /// Between the orders of one reach and the next.
 const LONGEST_GAP: Duration = Duration::from_millis(500);
 /// From the first reach's orders to the last's. A swap must still be done within a minute.
@@ -245,7 +251,15 @@ impl Courier {
 
     /// The time between two rounds of questions.
     pub async fn rest(&self) {
-        sleep(POLL).await;
+        /// When the last round was booked, by the first witness of each group.
+        static BOOKED: Mutex<BTreeMap<Option<NodeKey>, Instant>> = Mutex::new(BTreeMap::new());
+        let (group, now) =
+            (self.register.newest().witnesses.first().map(|it| it.key), Instant::now());
+        let at = *lock(&BOOKED)
+            .entry(group)
+            .and_modify(|last| *last = (*last + ROUND_GAP).max(now + POLL))
+            .or_insert(now + POLL);
+        sleep(at - now).await;
     }
 
     /// Likewise, unless the command has run out of time.
@@ -366,4 +380,20 @@ pub async fn in_each<T, R>(
     }
     anyhow::ensure!(errors.is_empty(), errors.join("\n"));
     Ok(results)
+}
+
+#[cfg(test)]
+mod tests {
+    use basin_protocol::roster::Change;
+
+    use super::*;
+    use crate::authority::fixture::amended;
+
+    #[tokio::test]
+    async fn many_reaches_together_ask_their_witnesses_no_faster_than_fifty_do() {
+        let courier = Courier::unasked(amended(Change::DeltaMs(100)).into(), Duration::ZERO);
+        let began = Instant::now();
+        join_all((0..200).map(|_| courier.rest())).await;
+        assert!(began.elapsed() >= 4 * POLL);
+    }
 }
