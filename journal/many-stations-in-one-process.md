@@ -52,7 +52,7 @@ Spare reports now take the server's existing turns, four at a time. The same wit
 
 **`/metrics`.** The stations' series are documented, and the alerts use them, so they stay. The text is compressed: 2.9 MB became 0.18 MB for 1,000 reaches of four stations. That costs the witness more time, 1.0 s for 0.7 on busy cores.
 
-**`basin order send`.** Each reach asked every witness for its status four times a second. With a list for 1,000 reaches the witnesses were too busy to answer, and the command gave up on 777 reaches after 200 s, although all had enacted the order when the relay was asked a minute later. A command now makes at most 200 rounds a second to one group.
+**`basin order send`.** Each reach asked every witness for its status four times a second. With a list for 1,000 reaches the witnesses were too busy to answer, and the command gave up on 777 reaches after 200 s, although all had enacted the order when the relay was asked a minute later. A command now makes at most 200 rounds a second to one group. A second such list was then carried out in 150 s, on the same witnesses.
 
 **`basin status`** asked 12 reaches at once, and a hung server costs each batch 3 s. It now asks 64. On cores that were overloaded, one run of each took 33 and 9 s.
 
