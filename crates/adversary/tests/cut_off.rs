@@ -149,7 +149,7 @@ fn a_power_cut_at_any_step_of_sending_loses_no_crest() {
             left -= i32::from(is_of_the_record || left < step % 4);
             left < 0
         });
-        world.run_epochs(6);
+        world.run_epochs(4);
         world.restart(STATION);
     }
     world.run_epochs(30);
@@ -168,7 +168,7 @@ fn stations_that_all_send_their_records_on_slow_radios_delay_no_reading() {
     let signed = watch(&mut world);
     let calm = world.run_epochs(20);
     world.partition(&stations, &witnesses);
-    world.run_epochs(120 * MINUTE_EPOCHS);
+    world.run_epochs(130 * MINUTE_EPOCHS);
     world.mend(&stations, &witnesses);
     world.run_epochs(6);
     let sending = world.run_epochs(4);

@@ -1,15 +1,21 @@
 //! Every reading is on the scale of its epoch's roster, whoever learns of a calibration when (O11).
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::rc::Rc;
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Fate, Plan};
+use basin_protocol::Action;
 use basin_protocol::roster::{Calibration, Table};
+use basin_protocol::wire::LateReports;
 use basin_reading::Epoch;
 
 use super::*;
 
 const STAGE_MM: i32 = 3000;
+const CREST_MM: i32 = 7000;
 const ZERO_MM: i32 = 100_000;
 const STATIONS: Range<NodeId> = 0..7;
 
@@ -49,29 +55,90 @@ fn is_of_an_epoch(message: &Message) -> bool {
     }
 }
 
+/// Demands that a witness soon saves station 0's crest and each of its minutes on the new scale.
+#[track_caller]
+fn assert_the_record_comes(world: &mut World, crest: Epoch, outage: Range<Epoch>) {
+    let (saved, station) = (Rc::new(RefCell::new(BTreeMap::new())), world.node(0).member.key);
+    let sink = saved.clone();
+    world.crash_before(STATIONS.end, move |action| {
+        if let Action::LateReports(reports) = action {
+            let own = reports.iter().filter(|it| it.1.station == station);
+            sink.borrow_mut().extend(own.map(|(epoch, it)| (*epoch, it.level_mm)));
+        }
+        false
+    });
+    world.run_epochs(20);
+    let (saved, date) = (saved.borrow(), world.roster().from_epoch);
+    assert!(date < crest && saved.range(date..).all(|it| *it.1 > ZERO_MM), "{saved:?}");
+    assert_eq!(saved.get(&crest), Some(&(CREST_MM + ZERO_MM)), "{saved:?}");
+    let minute = |epoch| LateReports::minute_of(world.charter.schedule, epoch);
+    assert!(outage.into_iter().all(|epoch| saved.keys().any(|it| minute(*it) == minute(epoch))));
+}
+
+fn crest_in(world: &mut World, epochs: u64) -> Epoch {
+    let crest = world.epoch() + epochs;
+    world.set_gauge(0, move |epoch| Some(if epoch == crest { CREST_MM } else { STAGE_MM }));
+    crest
+}
+
 #[test]
 fn a9_a_station_that_hears_the_time_before_a_missed_calibration_loses_none_of_its_record() {
+    for delay_ms in [4000, 20_000] {
+        let (mut world, step) = still_river();
+        let witnesses = world.founding_witnesses();
+        world.partition(&[0], &witnesses);
+        send(&mut world, vec![step]);
+        see_through(&mut world, MINUTE_MS);
+        let crest = crest_in(&mut world, 10);
+        let outage = world.run_epochs(36);
+        world.intercept(move |letter| match Message::decode(&letter.bytes) {
+            Ok(Message::Rosters(_) | Message::Welcome(_) | Message::Log(_)) if letter.to == 0 => {
+                Fate::DelayMs(delay_ms)
+            }
+            _ => Fate::Pass,
+        });
+        world.mend(&[0], &witnesses);
+        assert_the_record_comes(&mut world, crest, outage);
+    }
+}
+
+/// Those epochs are missed (O11), so the stations' records are all that is left of them.
+#[test]
+fn a9_a_calibration_that_is_settled_after_its_date_voids_no_record() {
     let (mut world, step) = still_river();
-    let witnesses = world.founding_witnesses();
-    world.partition(&[0], &witnesses);
+    lose_the_precommits_of_enactments(&mut world);
     send(&mut world, vec![step]);
-    see_through(&mut world, MINUTE_MS);
-    world.run_epochs(36);
-    let (date, delay_ms) = (world.roster().from_epoch, world.charter.schedule.period_ms * 4 / 5);
-    world.intercept(move |letter| match Message::decode(&letter.bytes) {
-        Ok(Message::Rosters(_) | Message::Welcome(_) | Message::Log(_)) if letter.to == 0 => {
-            Fate::DelayMs(delay_ms)
-        }
-        _ => Fate::Pass,
-    });
+    world.run_epochs(4);
+    let crest = crest_in(&mut world, 5);
+    let outage = world.run_epochs(24);
+    world.heal_network();
+    assert_the_record_comes(&mut world, crest, outage);
+}
+
+#[test]
+fn a9_a_crest_counts_though_a_calibration_has_lowered_the_levels_in_its_minute() {
+    let (mut world, step) = still_river();
+    let table = Table::try_from(vec![(0, -ZERO_MM), (1, 1 - ZERO_MM)]).ok();
+    let mut calibration = step.change.calibration().unwrap().into_owned();
+    calibration.tables.values_mut().for_each(|it| it.clone_from(&table));
+    let schedule = world.charter.schedule;
+    let minute = move |epoch| LateReports::minute_of(schedule, epoch);
+    let date = (world.epoch() + 6..).find(|it| minute(it - 2) == minute(it + 2)).unwrap();
+    let order = Order::Amend(world.sign_roster(calibration.into(), date));
+    world.order(STATIONS.end, basin_protocol::statement::encode(&order));
+    world.run_epochs(2);
+    let epochs = date + 1 - world.epoch();
+    let (crest, witnesses) = (crest_in(&mut world, epochs), world.founding_witnesses());
+    world.partition(&[0], &witnesses);
+    world.run_epochs(epochs + 12);
     let sent = world.tap(|_, message| match message {
         Message::LateReports(late) => Some(late.reports),
         _ => None,
     });
     world.mend(&[0], &witnesses);
-    world.run_epochs(10);
-    let sent = Vec::from_iter(sent.take().concat().into_iter().filter(|it| it.0 >= date));
-    assert!(!sent.is_empty() && sent.iter().all(|it| it.1.level_mm == STAGE_MM + ZERO_MM));
+    world.run_epochs(6);
+    let sent = BTreeMap::from_iter(sent.take().concat());
+    assert_eq!(sent.get(&crest).map(|it| it.level_mm), Some(CREST_MM - ZERO_MM), "{sent:?}");
 }
 
 #[test]

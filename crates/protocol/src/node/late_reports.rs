@@ -10,6 +10,7 @@ use basin_reading::{Epoch, NodeKey, SignedReport};
 
 use super::{Node, Turn};
 use crate::agreement::Report;
+use crate::enactment::scale_in_doubt_from;
 use crate::machine::Action;
 use crate::offence::{Offence, require};
 use crate::statement::Statement;
@@ -43,7 +44,13 @@ impl Node {
         )?;
         let last = late.reports.last().map_or(0, |(epoch, _)| *epoch);
         let sender = self.late_senders.entry(from).or_default();
-        let can_judge = late.generation <= rosters.newest().generation && last < open;
+        // Unanswered, the station keeps what a calibration has voided or may yet void, and signs it again (O11).
+        let is_on_scale =
+            |(epoch, it): &(Epoch, Report)| it.scale == rosters.at(*epoch).annex.scale;
+        let can_judge = late.generation <= rosters.newest().generation
+            && last < open
+            && late.reports.iter().all(is_on_scale)
+            && scale_in_doubt_from(rosters, &self.known.log).is_none_or(|it| last < it);
         let Some(founding) = self.known.log.state().founding.filter(|_| can_judge) else {
             return Ok(());
         };
@@ -54,10 +61,9 @@ impl Node {
         let oldest = rosters.schedule().epoch_at(self.now_ms.saturating_sub(MAX_AGE_MS));
         let first = oldest.max(founding.first_epoch).max(sender.newest_taken + 1);
         let mut news = Vec::new();
-        for &(epoch, report @ Report { level_mm, scale, signature }) in &late.reports {
+        for &(epoch, report @ Report { level_mm, signature, .. }) in &late.reports {
             let roster = rosters.at(epoch);
-            if first <= epoch && scale == roster.annex.scale && roster.station_seat(&from).is_some()
-            {
+            if first <= epoch && roster.station_seat(&from).is_some() {
                 report.measured(epoch).check(roster.charter_scope, &from, &signature)?;
                 news.push((epoch, SignedReport { station: from, level_mm, signature }));
             }

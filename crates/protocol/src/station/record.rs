@@ -4,7 +4,8 @@
 //! saves its gauge's first and highest level of each minute, and signs them only when it sends them.
 //!
 //! Two different reports of one epoch would convict it. So an entry's level and scale are saved before its
-//! report leaves and never change afterwards, and a live report takes the place of an unsigned entry.
+//! report leaves, and a live report takes the place of an unsigned entry. A report on another scale than its
+//! epoch's counts nowhere, so an entry is signed again if a calibration turns out to have begun before it.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::agreement::Report;
 use crate::identity::Identity;
 use crate::machine::{Action, Label, Saved};
-use crate::statement::{load, put};
+use crate::statement::{Digest, load, put};
 use crate::view::{Effect, View};
 use crate::wire::{LateReports, Message};
 
@@ -28,22 +29,15 @@ const RESEND_EPOCHS: u64 = 6;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub epoch: Epoch,
-    /// While it is unsigned, by the table that the station knew at the time.
-    pub level_mm: i32,
-    pub basis: Basis,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Basis {
-    /// What the gauge gave. The station may have missed a calibration, so the table is applied again later.
-    Unsigned { stage_mm: i32 },
-    /// A report of this level may exist, and no other may be made.
-    Signed(Scale),
+    /// What the gauge gave. The station may have missed a calibration, so the table is applied later.
+    pub stage_mm: i32,
+    /// A report of this level may exist, and no other may be made on this scale.
+    pub signed: Option<(Scale, i32)>,
 }
 
 impl Entry {
     fn is_signed(&self) -> bool {
-        matches!(self.basis, Basis::Signed(_))
+        self.signed.is_some()
     }
 }
 
@@ -51,6 +45,8 @@ impl Entry {
 struct Sent {
     last: Epoch,
     sent_in: Epoch,
+    /// The station's roster at the time.
+    roster: Digest,
     saved_by: Vec<NodeKey>,
 }
 
@@ -61,8 +57,6 @@ pub struct Record {
     /// The newest sample, until it is known whether its epoch has a reading.
     pending: Option<Entry>,
     sent: Option<Sent>,
-    /// The last epoch in which it was in touch, and had something to send.
-    in_touch_in: Epoch,
 }
 
 impl Record {
@@ -103,7 +97,7 @@ impl Record {
         let minute = |it: &Entry| LateReports::minute_of(schedule, it.epoch);
         let earlier =
             Vec::from_iter(entries.iter().rev().take_while(|it| minute(it) == minute(&entry)));
-        if earlier.iter().any(|it| it.level_mm >= entry.level_mm) {
+        if earlier.iter().any(|it| it.stage_mm >= entry.stage_mm) {
             return Vec::new();
         }
         if earlier.len() >= LateReports::MAX_PER_MINUTE {
@@ -125,11 +119,9 @@ impl Record {
         enough: usize,
     ) -> Vec<Effect> {
         let (rosters, open) = (&view.known.rosters, view.epoch());
-        // The time can overtake a calibration that it has missed, and a level on the old scale would be lost.
-        if std::mem::replace(&mut self.in_touch_in, open) + 1 != open {
-            return Vec::new();
-        }
         let roster = rosters.at(open);
+        // What it has sent may be on an old scale, and then no answer to that counts.
+        self.sent.take_if(|it| it.roster != roster.scope);
         let is_saved = |sent: &mut Sent| {
             let savers = roster.witnesses.iter().filter(|it| sent.saved_by.contains(&it.key));
             savers.count() >= enough
@@ -152,14 +144,14 @@ impl Record {
             let saved_by = earlier.map(|it| it.saved_by).unwrap_or_default();
             let mut to = roster.witness_keys();
             to.retain(|it| !saved_by.contains(it));
-            self.sent = Some(Sent { last, sent_in: open, saved_by });
+            self.sent = Some(Sent { last, sent_in: open, roster: roster.scope, saved_by });
             let generation = roster.generation;
             Effect::Send(to, Message::LateReports(LateReports { generation, reports }))
         });
         saves.into_iter().map(Effect::Act).chain(send).collect()
     }
 
-    /// As many as fit one message. An entry whose level is not on its epoch's scale is dropped.
+    /// As many as fit one message. An entry is dropped if its epoch's roster has a datum and no table for it.
     fn sign_the_oldest(
         &mut self,
         view: View,
@@ -177,14 +169,12 @@ impl Record {
                 return true;
             }
             let roster = rosters.at(entry.epoch);
-            let level_mm = match entry.basis {
-                Basis::Signed(scale) => (scale == roster.annex.scale).then_some(entry.level_mm),
-                Basis::Unsigned { stage_mm } => {
-                    rosters.calibrated_mm(&view.known.me, entry.epoch, stage_mm)
-                }
+            let level_mm = match entry.signed {
+                Some((scale, level_mm)) if scale == roster.annex.scale => Some(level_mm),
+                _ => rosters.calibrated_mm(&view.known.me, entry.epoch, entry.stage_mm),
             };
             let Some(level_mm) = level_mm else { return false };
-            (entry.level_mm, entry.basis) = (level_mm, Basis::Signed(roster.annex.scale));
+            entry.signed = Some((roster.annex.scale, level_mm));
             reports.push((entry.epoch, Report::new(roster, entry.epoch, level_mm, identity)));
             true
         });

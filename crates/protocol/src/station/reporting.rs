@@ -4,7 +4,7 @@
 
 use basin_reading::{Epoch, NodeKey};
 
-use super::record::{Basis, Entry};
+use super::record::Entry;
 use super::{Station, takes_part};
 use crate::agreement::{Begun, Instance, Report, Ticked};
 use crate::machine::Action;
@@ -66,14 +66,13 @@ impl Station {
         let roster = view.known.rosters.at(epoch);
         let level_mm = view.known.rosters.calibrated_mm(&view.known.me, epoch, stage_mm);
         if self.reporter.is_unreported(standing(view, epoch)) {
-            let (level_mm, basis) = (level_mm.unwrap_or(stage_mm), Basis::Unsigned { stage_mm });
-            return self.note(view, Entry { epoch, level_mm, basis });
+            return self.note(view, Entry { epoch, stage_mm, signed: None });
         }
         let is_due = self.reporter.take_sample(standing(view, epoch))
             && !self.record.has_signed(roster.schedule, epoch);
         let Some(level_mm) = level_mm.filter(|_| is_due) else { return Vec::new() };
-        let noted =
-            self.note(view, Entry { epoch, level_mm, basis: Basis::Signed(roster.annex.scale) });
+        let signed = Some((roster.annex.scale, level_mm));
+        let noted = self.note(view, Entry { epoch, stage_mm, signed });
         let report = Report::new(roster, epoch, level_mm, &self.identity);
         let save = self.reporter.save_epoch(epoch, view.now).map(Effect::Act);
         let (instance, is_calm) =
