@@ -66,14 +66,6 @@ pub struct Bill {
     pub(super) overtime: Meter,
 }
 
-impl Bill {
-    /// The stations that have had more overtime than one stall of a radio needs.
-    pub fn long_overtime(&self, Instance { roster, .. }: &Instance) -> Vec<NodeKey> {
-        let long = self.overtime.waited_ms.iter().filter(|it| *it.1 > 3 * roster.delta_ms());
-        long.filter_map(|(seat, _)| roster.station_key(*seat)).collect()
-    }
-}
-
 /// A witness that has just started awaits all.
 #[derive(Default)]
 pub struct Allowances {

@@ -33,12 +33,6 @@ impl Memory {
         self.strikes.get(station).copied().unwrap_or(0)
     }
 
-    /// The station is to be called after all that have clean records. That does not add up, or a radio that
-    /// is often slow would come to look worse than a spoiler.
-    pub fn distrust(&mut self, station: NodeKey) {
-        self.strikes.insert(station, self.record_of(&station).max(STRIKE));
-    }
-
     /// The shares of these stations have made a signature.
     pub fn reward(&mut self, winners: &[NodeKey]) {
         self.strikes.retain(|station, strikes| {

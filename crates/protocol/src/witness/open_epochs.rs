@@ -228,7 +228,6 @@ impl Witness {
             let held = choosing.gathering.reports().authors();
             leftovers.on_proposal(choosing.instance(), view.now.unix_ms, grounded.authors(), held);
         }
-        self.coordination.on_overtime(choosing.bill.long_overtime(choosing.instance()));
         let mut effects = self.coordination.on_proposal(view, grounded, choosing.viewers());
         effects.extend(conflicts::save(view, vec![grounded.proposal.clone()]));
         effects
