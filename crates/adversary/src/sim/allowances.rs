@@ -14,7 +14,7 @@ use super::{NodeId, Role, World};
 /// All amounts are in whole waits, from Δ to the last call.
 const SAVED: f64 = 6.0;
 const EARNED: f64 = 1.0 / 38.0;
-/// For a report that a witness has closed without.
+/// For a wait that outlasts the balance.
 const FINE: f64 = 4.0 * EARNED;
 const EPOCHS_AWAITED: u64 = 2;
 
@@ -56,16 +56,14 @@ impl World {
         let Some(record) = self.history.epochs.get(&epoch) else { return };
         let Allowances { spent, prices, heard } = &mut self.wiretap.allowances;
         let pairs = |station: &NodeId| Vec::from_iter(witnesses.iter().map(|it| (*station, *it)));
-        for pair @ (station, witness) in stations.iter().flat_map(pairs) {
+        for pair @ (_, witness) in stations.iter().flat_map(pairs) {
             let (price, heard) = (prices.get(&(epoch, pair)), heard.entry(pair).or_insert(epoch));
             let is_awaited = has_begun && epoch <= *heard + EPOCHS_AWAITED;
             if price.is_some() || record.down.contains(&witness) || !has_begun {
                 *heard = epoch;
             }
-            let is_in_vain =
-                price.is_none_or(|it| *it == 1.0) || record.overdrawn.contains(&station);
-            let cost = price.unwrap_or(&1.0) + if is_in_vain { FINE } else { 0.0 };
-            let spent = spent.entry(pair).or_default();
+            let (spent, owed) = (spent.entry(pair).or_default(), *price.unwrap_or(&1.0));
+            let cost = owed + if owed > (SAVED - *spent).max(0.0) { FINE } else { 0.0 };
             if is_awaited && !record.dead.contains(&witness) {
                 *spent = (*spent + cost).min(SAVED + FINE);
             }

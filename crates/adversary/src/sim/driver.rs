@@ -110,6 +110,7 @@ impl World {
             bulk_done_us: 0,
             wake_us: None,
             backlog: None,
+            is_parked: false,
         });
         self.await_knocks(id);
         self.relink(id);

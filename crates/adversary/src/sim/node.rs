@@ -97,6 +97,8 @@ pub(super) struct Process {
     pub wake_us: Option<u64>,
     /// While paused: what has arrived.
     pub backlog: Option<Vec<Event>>,
+    /// By the script's order. The machine's own word excuses nothing.
+    pub is_parked: bool,
 }
 
 impl Process {
@@ -152,11 +154,7 @@ impl Node {
 
     /// A witness that has parked the reach counts as paused (L2).
     pub fn is_paused(&self) -> bool {
-        let has_parked =
-            |it: &Process| self.role == Role::Witness && it.machine.outlook().is_parked;
-        self.process
-            .as_ref()
-            .is_some_and(|process| process.backlog.is_some() || has_parked(process))
+        self.process.as_ref().is_some_and(|it| it.backlog.is_some() || it.is_parked)
     }
 
     /// `None` while it is down.
