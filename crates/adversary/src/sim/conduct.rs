@@ -25,6 +25,8 @@ pub(super) struct Conduct {
     prevotes: BTreeMap<(NodeId, Epoch), Digest>,
     /// The epochs in which each honest witness has ever locked a level.
     locked: BTreeSet<(NodeId, Epoch)>,
+    /// The epochs in whose round 0 each witness has precommitted a level. It may send that again.
+    precommitted: BTreeSet<(NodeId, Epoch)>,
 }
 
 impl Conduct {
@@ -162,6 +164,24 @@ impl World {
 
     pub(super) fn has_locked_a_level(&self, witness: NodeId, epoch: Epoch) -> bool {
         self.wiretap.conduct.locked.contains(&(witness, epoch))
+    }
+
+    /// A6: a unanimous permit stands for the stations' wait only because of what its precommits promise.
+    pub(super) fn audit_precommit(&mut self, witness: NodeId, lock: &Lock<Verdict>) {
+        let (epoch, Some(level_mm)) = (lock.span.first, lock.value.level_mm()) else { return };
+        if lock.round != FIRST_ROUND || !self.wiretap.conduct.precommitted.insert((witness, epoch))
+        {
+            return;
+        }
+        let saved = load::<Vec<Proposal>>(&self.node(witness).disk.values, "proposals-").flatten();
+        let held_mm =
+            BTreeSet::from_iter(saved.filter(|it| it.epoch == epoch).map(|it| it.level_mm));
+        if held_mm != BTreeSet::from([level_mm]) {
+            let detail = format!(
+                "node {witness} precommits {level_mm} for epoch {epoch}, having saved {held_mm:?}"
+            );
+            self.note_breach(Promise::CarefulVotes, detail);
+        }
     }
 
     /// A5. A witness whose clock is wrong by a period counts as lying, since it cannot know its epoch.

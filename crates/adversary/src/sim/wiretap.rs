@@ -129,6 +129,9 @@ impl World {
             Ok(Message::ToWitness(ToWitness::Epochs(consensus::Message::Prevote(ballot, _)))) => {
                 self.audit_prevote(from, ballot);
             }
+            Ok(Message::ToWitness(ToWitness::Epochs(consensus::Message::Precommit(lock, _)))) => {
+                self.audit_precommit(from, &lock);
+            }
             Ok(Message::ToWitness(ToWitness::Signing(reply))) => self.audit_share(from, to, reply),
             Ok(Message::ToStation(ToStation::Signing { call, permit })) => {
                 let Topic::Reading(epoch) = call.topic else { return };

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 
 use basin_adversary::sim::{Fate, Loot, NodeId, Plan, Promise, Role, World};
 use basin_protocol::Action;
+use basin_protocol::agreement::Proposal;
 use basin_protocol::consensus::Message::Prevote;
 use basin_protocol::consensus::{LOCK_PREFIX, Value};
 use basin_protocol::machine::Label;
@@ -208,6 +209,26 @@ fn a6_a_share_beside_a_rival_is_found() {
             }
         }
         assert!(careless_votes(&mut trial).contains("though it knows of another level"));
+    }
+}
+
+#[test]
+fn a6_a_precommit_is_found_if_its_proposal_is_not_saved_or_a_rival_is() {
+    for has_a_rival in [false, true] {
+        let mut trial = Trial::signing(&[]);
+        trial.plant(&WITNESSES[..1], u64::MAX, move |actions| {
+            for action in actions {
+                if let Action::Put(label, saved) = action
+                    && label.0.starts_with("proposals-")
+                {
+                    let mut held: Vec<Proposal> = decode(saved).unwrap();
+                    held.push(Proposal { level_mm: 0, ..held[0].clone() });
+                    held.retain(|_| has_a_rival);
+                    *saved = encode(&held).into();
+                }
+            }
+        });
+        assert!(careless_votes(&mut trial).contains("precommits"));
     }
 }
 
