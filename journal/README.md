@@ -29,7 +29,17 @@ Read these first, since they replace many of the older rules below. [what-is-lef
 | [a-cut-off-stations-record](a-cut-off-stations-record.md) | A station keeps the crest of an outage |
 | [receipts-for-reports](receipts-for-reports.md) | A witness deletes reports only on its relays' receipts |
 | [warnings-are-typed](warnings-are-typed.md) | Warnings are an enum, and `fleet` asks the relays |
-| [a-bracket-with-the-last-few](a-bracket-with-the-last-few.md) | Following a roster without a voucher: built, and removed |
+| [levels-without-reports](levels-without-reports.md) | What a relay warns of when it lacks a level's reports |
+| [gauges-are-checked-once](gauges-are-checked-once.md) | A gauge's byte order, and its life across restarts |
+| [oaths-free-a-lock](oaths-free-a-lock.md) | A blackout's first epoch is missed though one witness had locked it |
+| [allowance-for-lateness](allowance-for-lateness.md) | Stations pay for the waits that they cause |
+| [unanimous-permits](unanimous-permits.md) | Stations need not wait on a permit from every witness |
+| [suspects-first](suspects-first.md) | Coordinators call suspected spoilers before the other signers |
+| [leaving-a-view-out](leaving-a-view-out.md) | A lying witness cannot force a second turn of bids for good |
+| [many-stations-in-one-process](many-stations-in-one-process.md) | The load program, and what grew with the reaches |
+| [a-faster-simulator](a-faster-simulator.md) | A simulator that does less arithmetic, and sends the same bytes |
+| [a-roster-endorsed-by-the-last](a-roster-endorsed-by-the-last.md) | A dam follows a roster that has no voucher yet |
+| [a-bracket-with-the-last-few](a-bracket-with-the-last-few.md) | A first way to do that: built, and removed |
 | [ci-side-by-side](ci-side-by-side.md) | The tests that wait for real epochs run side by side |
 
 These entries record the trials of those decisions.
