@@ -20,11 +20,14 @@ use basin_reading::warning::Means;
 use tracing::{debug, info, warn};
 
 use self::order::{Claim, Service};
-use self::places::{Load, Places};
+use self::places::{DIRE, Load, Places};
 pub use self::seat::{Delays, Seat};
 use crate::mail::Ringer;
 use crate::pool::Scheduler;
 use crate::{WitnessConfig, lock};
+
+/// Any machine has delays of this length, however small Δ is.
+const LEAST_LIMIT: Duration = Duration::from_millis(75);
 
 /// What all of a witness's reaches share.
 pub struct Parking {
@@ -74,7 +77,7 @@ impl Parking {
         })
     }
 
-    /// Any turn calls this, and the first one in each half of a period does the work.
+    /// Any turn calls this, and the first one in each half of a period does the work, or sooner if it is dire.
     pub fn review(&self, scheduler: &Scheduler) {
         let now_ms = self.started.elapsed().as_millis() as u64;
         let due_ms = self.review_at_ms.load(Relaxed);
@@ -83,8 +86,15 @@ impl Parking {
         }
         let (state, now) = (&mut *lock(&self.state), Instant::now());
         let step = (state.period / 2).max(Duration::from_millis(100));
-        self.review_at_ms.store(now_ms + step.as_millis() as u64, Relaxed);
-        let passed = state.reviewed_at.replace(now).map_or(step, |at| now - at).max(step);
+        self.review_at_ms.store(now_ms + step.as_millis() as u64 / 5, Relaxed);
+        let passed = state.reviewed_at.map_or(step, |at| now - at);
+        // Peers hang up on a witness that is four seconds behind, and dialling them again is dear.
+        let is_dire =
+            passed >= step / 3 && scheduler.mean_wait() > state.wait_limit().mul_f64(DIRE);
+        if passed < step && !is_dire {
+            return;
+        }
+        state.reviewed_at = Some(now);
         let claim = |(reach, entry): (&ReachId, &Entry)| match entry.is_in_flood {
             true => (Claim::Flood, *reach),
             false if self.feeding_dams.contains(reach) => (Claim::Dam, *reach),
@@ -125,13 +135,12 @@ impl State {
             all.get(all.len().saturating_sub(1) / 2).copied().unwrap_or_default()
         };
         let delays = [
-            (Means::Link, median(|it| it.link), self.delta / 2),
+            (Means::Link, median(|it| it.link), self.wait_limit()),
             (Means::Disk, median(|it| it.disk), self.period / 10),
-            (Means::Cpu, usage.waited / usage.turns.max(1), self.delta / 2),
+            (Means::Cpu, usage.mean_wait(), self.wait_limit()),
         ];
-        let [link, disk, cpu] = delays.map(|(means, delay, limit)| {
-            (means, delay.div_duration_f64(limit.max(Duration::from_millis(50))))
-        });
+        let [link, disk, cpu] = delays
+            .map(|(means, delay, limit)| (means, delay.div_duration_f64(limit.max(LEAST_LIMIT))));
         // A wait for a thread lengthens the other two delays, which say more only if they are far longer.
         let other = if link.1 > disk.1 { link } else { disk };
         let (short_of, pressure) = if other.1 > 4.0 * cpu.1 { other } else { cpu };
@@ -144,6 +153,10 @@ impl State {
             busy,
             late: late as f64 / samples.len().max(1) as f64,
         }
+    }
+
+    fn wait_limit(&self) -> Duration {
+        (self.delta / 2).max(LEAST_LIMIT)
     }
 
     /// Too few say nothing, and wait for the next review.

@@ -6,6 +6,8 @@
 
 use basin_reading::warning::Means;
 
+/// At this pressure a busy witness does not wait for epochs to be late.
+pub const DIRE: f64 = 4.0;
 /// With no more reaches than this, a delay says too little of the load.
 const FEW_REACHES: usize = 4;
 const LEAST_PLACES: f64 = 2.0;
@@ -23,7 +25,7 @@ const GROWTH: f64 = 0.02;
 const PROBING_REVIEWS: u32 = 3;
 /// Waking every reach at once strains a witness for about so many reviews.
 const WAKING_REVIEWS: u32 = 4;
-/// If the least places are strained for so many reviews, the load is not the cause, and it lets the delay be
+/// If a link or a disk strains the least places for so many reviews, the load is not the cause, and it lets the delay be
 /// for ten times as long.
 const VAIN_REVIEWS: u32 = 12;
 
@@ -84,7 +86,10 @@ impl Places {
         }
         if limit.places >= reaches as f64 {
             (self.limit, self.patient_reviews) = (None, WAKING_REVIEWS);
-        } else if limit.places <= LEAST_PLACES && self.strained_reviews >= VAIN_REVIEWS {
+        } else if limit.places <= LEAST_PLACES
+            && load.short_of != Means::Cpu
+            && self.strained_reviews >= VAIN_REVIEWS
+        {
             (self.limit, self.patient_reviews) = (None, 10 * VAIN_REVIEWS);
         }
     }
@@ -93,7 +98,9 @@ impl Places {
     fn begin(&mut self, load: Load, reaches: usize, precious: f64) {
         let is_its_own = load.short_of != Means::Cpu || load.busy > LOADED;
         let has_lasted = self.strained_reviews >= 2 && self.patient_reviews == 0;
-        if has_lasted && load.late > LATE && is_its_own && reaches > FEW_REACHES {
+        let dire = if self.patient_reviews == 0 { DIRE } else { 4.0 * DIRE };
+        let is_dire = load.short_of == Means::Cpu && load.pressure > dire;
+        if (is_dire || has_lasted && load.late > LATE) && is_its_own && reaches > FEW_REACHES {
             let (places, Load { short_of, .. }) = (reaches as f64, load);
             let (probes, has_just_cut, pressure, busy) = Default::default();
             let limit =
@@ -115,7 +122,11 @@ impl Limit {
         }
         self.has_just_cut = true;
         // One bad moment is no reason to halve the service.
-        let kept = (1.0 - 0.1 * pressure).max(if late > LATE || last > 1.0 { 0.5 } else { 0.9 });
+        let kept = (1.0 - 0.1 * pressure).max(if late > LATE || last > 1.0 || pressure > DIRE {
+            0.5
+        } else {
+            0.9
+        });
         let stops = self.places > precious || last <= 1.0;
         let least = if stops { precious.min(self.places) } else { 0.0 };
         self.too_many = self.places;
@@ -136,6 +147,7 @@ impl Limit {
     fn grow(&mut self, load: Load) {
         self.probes += u32::from(self.places > self.too_many);
         let doublings = match self.short_of {
+            Means::Cpu if load.busy < IDLE / 2.0 && load.pressure < CALM / 2.0 => 4,
             Means::Cpu if load.busy < IDLE && load.pressure < CALM / 2.0 => 3,
             _ if self.places < 0.8 * self.too_many => 2,
             _ => self.probes / PROBING_REVIEWS,

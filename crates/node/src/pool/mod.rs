@@ -121,6 +121,11 @@ impl Scheduler {
         std::mem::take(&mut lock(&self.state).queue.usage)
     }
 
+    /// The mean wait for a thread, since [`Scheduler::take_usage`].
+    pub fn mean_wait(&self) -> Duration {
+        lock(&self.state).queue.usage.mean_wait()
+    }
+
     pub fn metrics(&self) -> [Sample; 2] {
         [
             Sample::new("basin_worker_threads", self.threads),

@@ -37,7 +37,7 @@ pub struct Needs {
 pub enum Standing {
     InFlood,
     Served,
-    /// It needs almost no time, so the others' shares are reckoned without it.
+    /// It gets only time that no served reach needs, and has no share.
     Parked,
 }
 
@@ -58,6 +58,12 @@ pub struct Usage {
     /// The urgent turns of reaches within their shares, and how long those waited for a thread in all.
     pub turns: u32,
     pub waited: Duration,
+}
+
+impl Usage {
+    pub fn mean_wait(&self) -> Duration {
+        self.waited / self.turns.max(1)
+    }
 }
 
 struct Entry {
@@ -222,6 +228,10 @@ impl Queue {
         let Needs { urgent_at, mut bulk_at, founding, standing, .. } = entry.needs;
         match founding {
             Some(_) => bulk_at = Some(bulk_at.map_or(urgent_at, |at| at.min(urgent_at))),
+            // Its peers may be dialling it in a crowd, which must cost no served reach its epoch.
+            None if standing == Standing::Parked => {
+                set_member(&mut self.urgent.all, (urgent_at, id), is_waiting)
+            }
             None => self.urgent.set(id, urgent_at, entry.solvent_at, is_waiting),
         }
         if standing == Standing::InFlood {

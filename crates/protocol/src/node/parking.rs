@@ -74,10 +74,7 @@ impl Node {
         match &event {
             Event::Sample { epoch, level_mm } => parking.flood.on_sample(view, *epoch, *level_mm),
             Event::Vitals(_) => self.witness.iter().for_each(|it| parking.flood.watch(view, it)),
-            Event::Connected(peer) => {
-                parking.theirs.remove(peer);
-                parking.due.extend(parking.own.map(|_| *peer));
-            }
+            Event::Connected(peer) => parking.due.extend(parking.own.map(|_| *peer)),
             _ => {}
         }
         match event {
