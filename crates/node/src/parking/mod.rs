@@ -24,7 +24,7 @@ use self::places::{DIRE, Load, Places};
 pub use self::seat::{Delays, Seat};
 use crate::mail::Ringer;
 use crate::pool::Scheduler;
-use crate::{WitnessConfig, lock};
+use crate::{WitnessConfig, clock, lock};
 
 /// Any machine has delays of this length, however small Δ is.
 const LEAST_LIMIT: Duration = Duration::from_millis(75);
@@ -49,6 +49,8 @@ struct State {
     period: Duration,
     delta: Duration,
     reviewed_at: Option<Instant>,
+    /// By the process, as of then.
+    cpu_used: Duration,
     short_of: Option<Means>,
 }
 
@@ -145,12 +147,14 @@ impl State {
         let other = if link.1 > disk.1 { link } else { disk };
         let (short_of, pressure) = if other.1 > 4.0 * cpu.1 { other } else { cpu };
         let busy = usage.busy.div_duration_f64(passed * scheduler.threads);
+        let cpu_before = std::mem::replace(&mut self.cpu_used, clock::process_time());
         let late = samples.iter().filter(|it| !it.is_on_time).count();
         Load {
             pressure,
             // So does a peer's, and witnesses of one size run short together.
             short_of: if busy > 0.5 && short_of == Means::Link { Means::Cpu } else { short_of },
             busy,
+            cores: self.cpu_used.saturating_sub(cpu_before).div_duration_f64(passed),
             late: late as f64 / samples.len().max(1) as f64,
         }
     }

@@ -18,8 +18,10 @@ const BUSY: f64 = 0.88;
 const LATE: f64 = 0.1;
 /// Threads that are busier than this explain a delay.
 const LOADED: f64 = 0.7;
-/// Threads that are less busy than this show that a cut went too far.
-const IDLE: f64 = 0.3;
+/// The part of its measured supply of CPU that it means to use.
+const USED: f64 = 0.88;
+/// Parking takes time of its own, so a cut to the measured supply has so many reviews to show its effect.
+const SETTLING_REVIEWS: u32 = 6;
 /// A review adds this part, and twice as much after each [`PROBING_REVIEWS`] beyond the last limit.
 const GROWTH: f64 = 0.02;
 const PROBING_REVIEWS: u32 = 3;
@@ -37,6 +39,8 @@ pub struct Load {
     pub short_of: Means,
     /// The part of its threads' time that epochs took.
     pub busy: f64,
+    /// The cores that the whole process has used.
+    pub cores: f64,
     /// The part of the served reaches whose last epoch had no reading in time.
     pub late: f64,
 }
@@ -45,6 +49,8 @@ pub struct Load {
 pub struct Places {
     /// `None` while it has room for every reach.
     limit: Option<Limit>,
+    /// The cores that a place has lately taken while all was well.
+    cost: Option<f64>,
     /// In a row.
     strained_reviews: u32,
     /// It parks nothing for so many more.
@@ -52,6 +58,9 @@ pub struct Places {
 }
 
 struct Limit {
+    /// The cores that it got when it last needed more.
+    supply: Option<f64>,
+    settling_reviews: u32,
     places: f64,
     short_of: Means,
     /// The places at which it was last strained.
@@ -76,13 +85,17 @@ impl Places {
         }
         self.patient_reviews = self.patient_reviews.saturating_sub(1);
         self.strained_reviews = if load.pressure > 1.0 { self.strained_reviews + 1 } else { 0 };
+        if load.pressure <= 1.0 && load.late <= LATE {
+            let cost = load.cores / self.limit().map_or(reaches as f64, |it| it.0);
+            self.cost = Some(self.cost.map_or(cost, |it| it + (cost - it) / 6.0));
+        }
         let Some(limit) = &mut self.limit else { return self.begin(load, reaches, precious) };
         if load.pressure > 1.0 {
-            limit.cut(load, precious);
+            limit.cut(load, self.cost, precious);
         } else if limit.has_gone(load) {
             limit.places = f64::MAX;
         } else if load.pressure < CALM && load.busy < BUSY {
-            limit.grow(load);
+            limit.grow(self.cost);
         }
         if limit.places >= reaches as f64 {
             (self.limit, self.patient_reviews) = (None, WAKING_REVIEWS);
@@ -102,17 +115,51 @@ impl Places {
         let is_dire = load.short_of == Means::Cpu && load.pressure > dire;
         if (is_dire || has_lasted && load.late > LATE) && is_its_own && reaches > FEW_REACHES {
             let (places, Load { short_of, .. }) = (reaches as f64, load);
-            let (probes, has_just_cut, pressure, busy) = Default::default();
-            let limit =
-                Limit { places, short_of, too_many: places, probes, has_just_cut, pressure, busy };
-            self.limit.insert(limit).cut(load, precious.min(places - 1.0));
+            let (supply, settling_reviews, probes, has_just_cut, pressure, busy) =
+                Default::default();
+            let too_many = places;
+            let limit = Limit {
+                supply,
+                settling_reviews,
+                places,
+                short_of,
+                too_many,
+                probes,
+                has_just_cut,
+                pressure,
+                busy,
+            };
+            self.limit.insert(limit).cut(load, self.cost, precious.min(places - 1.0));
             self.strained_reviews = 0;
         }
     }
 }
 
 impl Limit {
-    fn cut(&mut self, Load { pressure, short_of, late, .. }: Load, precious: f64) {
+    /// The places that its supply of CPU would carry.
+    fn fitting(&self, cost: Option<f64>) -> Option<f64> {
+        Some((USED * self.supply? / cost?).max(LEAST_PLACES))
+            .filter(|_| self.short_of == Means::Cpu)
+    }
+
+    fn cut(&mut self, load: Load, cost: Option<f64>, precious: f64) {
+        let Load { pressure, short_of, late, .. } = load;
+        // Witnesses that run short of CPU together slow each other's acknowledgements.
+        let is_the_peers = short_of == Means::Link && self.supply.is_some() && pressure < DIRE;
+        self.short_of = if is_the_peers { Means::Cpu } else { short_of };
+        (self.probes, self.busy) = (0, [None; _]);
+        // Threads that are far behind use all the CPU that there is, which measures it.
+        if pressure > 2.0 && load.busy > LOADED {
+            self.supply = Some(load.cores);
+            if let Some(places) = self.fitting(cost).filter(|it| *it < 0.9 * self.places) {
+                (self.too_many, self.places) = (self.places, places);
+                self.settling_reviews = SETTLING_REVIEWS;
+            }
+        }
+        if self.settling_reviews > 0 {
+            self.settling_reviews -= 1;
+            return;
+        }
         // The queue that the last cut has left may still be emptying.
         let last = std::mem::replace(&mut self.pressure, pressure);
         // The link's and the disk's delays also come in up to a period late.
@@ -131,27 +178,24 @@ impl Limit {
         let least = if stops { precious.min(self.places) } else { 0.0 };
         self.too_many = self.places;
         self.places = (self.places * kept).max(least).max(LEAST_PLACES);
-        (self.short_of, self.probes, self.busy) = (short_of, 0, [None; _]);
     }
 
     /// Whether the same places suddenly take far less of the threads' time, as when the machine gets its cores back.
     fn has_gone(&mut self, load: Load) -> bool {
-        (self.pressure, self.has_just_cut) = (load.pressure, false);
+        (self.pressure, self.has_just_cut, self.settling_reviews) = (load.pressure, false, 0);
         self.busy.rotate_right(1);
         self.busy[0] = Some(load.busy);
         let before = self.busy[2..].iter().map(|it| it.unwrap_or(0.0)).fold(f64::MAX, f64::min);
-        self.short_of == Means::Cpu && load.busy < 0.6 * before
+        self.short_of == Means::Cpu && before > LOADED / 4.0 && load.busy < 0.5 * before
     }
 
-    /// A link or a disk gives no sign until it is full, but idle threads do show room.
-    fn grow(&mut self, load: Load) {
-        self.probes += u32::from(self.places > self.too_many);
-        let doublings = match self.short_of {
-            Means::Cpu if load.busy < IDLE / 2.0 && load.pressure < CALM / 2.0 => 4,
-            Means::Cpu if load.busy < IDLE && load.pressure < CALM / 2.0 => 3,
-            _ if self.places < 0.8 * self.too_many => 2,
-            _ => self.probes / PROBING_REVIEWS,
-        };
+    /// It returns quickly to what it knows to fit, and probes beyond that, since a link or a disk gives no sign
+    /// until it is full.
+    fn grow(&mut self, cost: Option<f64>) {
+        let fitting = self.fitting(cost);
+        self.probes += u32::from(self.places > fitting.unwrap_or(self.too_many));
+        let is_far_below = self.places < fitting.map_or(0.8 * self.too_many, |it| 0.93 * it);
+        let doublings = if is_far_below { 2 } else { self.probes / PROBING_REVIEWS };
         self.places *= 1.0 + GROWTH * f64::from(1 << doublings.min(4));
     }
 }

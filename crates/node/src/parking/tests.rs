@@ -90,6 +90,7 @@ impl Machine {
                 pressure,
                 short_of: self.short_of,
                 busy,
+                cores: busy * capacity / 100.0,
                 late: u8::from(self.is_behind).into(),
             };
             self.places.review(load, 1000, 0.0);
@@ -121,7 +122,7 @@ fn l3_every_reach_is_served_at_the_first_review_after_the_cores_are_back() {
 
 #[test]
 fn l3_nothing_is_parked_for_late_epochs_alone_or_for_a_delay_that_does_no_harm_or_is_not_its_own() {
-    let strained = Load { pressure: 9.0, short_of: Means::Cpu, busy: 1.0, late: 1.0 };
+    let strained = Load { pressure: 9.0, short_of: Means::Cpu, busy: 1.0, cores: 1.0, late: 1.0 };
     let parks = |load: Load| {
         let mut places = Places::default();
         (0..10).for_each(|_| places.review(load, 100, 0.0));
@@ -137,7 +138,7 @@ fn l3_nothing_is_parked_for_late_epochs_alone_or_for_a_delay_that_does_no_harm_o
 fn l3_a_delay_that_parking_does_not_cure_is_let_be() {
     let (mut places, short_of) = (Places::default(), Means::Disk);
     let parked = (0..280).filter(|_| {
-        places.review(Load { pressure: 9.0, short_of, busy: 0.1, late: 1.0 }, 100, 0.0);
+        places.review(Load { pressure: 9.0, short_of, busy: 0.1, cores: 1.0, late: 1.0 }, 100, 0.0);
         places.limit().is_some()
     });
     assert!(parked.count() < 40);
