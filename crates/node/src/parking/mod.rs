@@ -45,6 +45,8 @@ struct State {
     reaches: BTreeMap<ReachId, Entry>,
     /// From the served reaches, since the last review.
     samples: Vec<Sample>,
+    /// The last that were enough to judge by.
+    judged: Vec<Sample>,
     /// Of the last reach to report. A witness's reaches have the same, as a rule.
     period: Duration,
     delta: Duration,
@@ -65,7 +67,8 @@ type Ruling = (Service, Means);
 
 struct Sample {
     delays: Delays,
-    is_on_time: bool,
+    /// `None` if it could have had no reading at any load.
+    is_on_time: Option<bool>,
 }
 
 impl Parking {
@@ -130,7 +133,8 @@ impl Parking {
 impl State {
     /// The medians leave out a reach whose own files or peers are slow.
     fn load(&mut self, scheduler: &Scheduler, passed: Duration) -> Load {
-        let (samples, usage) = (self.take_samples(), scheduler.take_usage());
+        self.renew_the_samples();
+        let (samples, usage) = (&self.judged, scheduler.take_usage());
         let median = |delay: fn(&Delays) -> Option<Duration>| {
             let mut all = Vec::from_iter(samples.iter().filter_map(|it| delay(&it.delays)));
             all.sort_unstable();
@@ -148,14 +152,19 @@ impl State {
         let (short_of, pressure) = if other.1 > 4.0 * cpu.1 { other } else { cpu };
         let busy = usage.busy.div_duration_f64(passed * scheduler.threads);
         let cpu_before = std::mem::replace(&mut self.cpu_used, clock::process_time());
-        let late = samples.iter().filter(|it| !it.is_on_time).count();
+        let count = |kind| samples.iter().filter(|it| it.is_on_time == Some(kind)).count();
+        let (late, on_time) = (count(false), count(true));
         Load {
             pressure,
             // So does a peer's, and witnesses of one size run short together.
             short_of: if busy > 0.5 && short_of == Means::Link { Means::Cpu } else { short_of },
             busy,
             cores: self.cpu_used.saturating_sub(cpu_before).div_duration_f64(passed),
-            late: late as f64 / samples.len().max(1) as f64,
+            // A deep overload can cut every station off.
+            late: match late + on_time {
+                0 => u8::from(!samples.is_empty()).into(),
+                all => late as f64 / all as f64,
+            },
         }
     }
 
@@ -163,10 +172,12 @@ impl State {
         (self.delta / 2).max(LEAST_LIMIT)
     }
 
-    /// Too few say nothing, and wait for the next review.
-    fn take_samples(&mut self) -> Vec<Sample> {
+    /// Too few say nothing, and the last stand meanwhile: a delay has not ended because few reaches are served.
+    fn renew_the_samples(&mut self) {
         const FEWEST: usize = 3;
-        if self.samples.len() < FEWEST { Vec::new() } else { std::mem::take(&mut self.samples) }
+        if self.samples.len() >= FEWEST {
+            self.judged = std::mem::take(&mut self.samples);
+        }
     }
 
     fn tell_the_operator(&mut self, short_of: Option<Means>) {

@@ -30,6 +30,10 @@ const WAKING_REVIEWS: u32 = 4;
 /// If a link or a disk strains the least places for so many reviews, the load is not the cause, and it lets the delay be
 /// for ten times as long.
 const VAIN_REVIEWS: u32 = 12;
+/// A trial that is strained within so many reviews has failed.
+const TRIAL_REVIEWS: u32 = 10;
+/// After a failed trial, only cuts to this part of the places are reason for another.
+const DOUBTED: f64 = 0.3;
 
 /// What a witness has measured since the last review, half a period ago.
 #[derive(Clone, Copy, Debug)]
@@ -55,6 +59,10 @@ pub struct Places {
     strained_reviews: u32,
     /// It parks nothing for so many more.
     patient_reviews: u32,
+    /// The limit that it has lifted on trial, and the reviews that are left of that.
+    on_trial: Option<(Limit, u32)>,
+    /// The most places that have been on time since a trial failed.
+    proved: Option<f64>,
 }
 
 struct Limit {
@@ -89,6 +97,7 @@ impl Places {
             let cost = load.cores / self.limit().map_or(reaches as f64, |it| it.0);
             self.cost = Some(self.cost.map_or(cost, |it| it + (cost - it) / 6.0));
         }
+        self.review_the_trial(load);
         let Some(limit) = &mut self.limit else { return self.begin(load, reaches, precious) };
         if load.pressure > 1.0 {
             limit.cut(load, self.cost, precious);
@@ -107,6 +116,22 @@ impl Places {
         }
     }
 
+    /// A link or a disk that has stalled, or is always slow, looks like a full one. Only a trial tells them apart:
+    /// once the served reaches are on time again, it serves all.
+    fn review_the_trial(&mut self, load: Load) {
+        self.on_trial =
+            self.on_trial.take().and_then(|(it, left)| Some((it, left.checked_sub(1)?)));
+        let Some(Limit { places, short_of, .. }) = self.limit else { return self.proved = None };
+        if short_of == Means::Cpu || load.late > LATE {
+            return;
+        }
+        if self.proved.is_none_or(|it| places < DOUBTED * it) {
+            self.on_trial = self.limit.take().map(|it| (it, TRIAL_REVIEWS));
+            self.patient_reviews = WAKING_REVIEWS;
+        }
+        self.proved = self.proved.map(|it| it.max(places));
+    }
+
     /// It parks nothing while epochs are on time, or for a wait that its own work does not explain.
     fn begin(&mut self, load: Load, reaches: usize, precious: f64) {
         let is_its_own = load.short_of != Means::Cpu || load.busy > LOADED;
@@ -114,6 +139,12 @@ impl Places {
         let dire = if self.patient_reviews == 0 { DIRE } else { 4.0 * DIRE };
         let is_dire = load.short_of == Means::Cpu && load.pressure > dire;
         if (is_dire || has_lasted && load.late > LATE) && is_its_own && reaches > FEW_REACHES {
+            self.strained_reviews = 0;
+            if let Some((limit, _)) = self.on_trial.take().filter(|_| load.short_of != Means::Cpu) {
+                self.proved = Some(limit.places);
+                self.limit = Some(Limit { settling_reviews: SETTLING_REVIEWS, ..limit });
+                return;
+            }
             let (places, Load { short_of, .. }) = (reaches as f64, load);
             let (supply, settling_reviews, probes, has_just_cut, pressure, busy) =
                 Default::default();
@@ -130,7 +161,6 @@ impl Places {
                 busy,
             };
             self.limit.insert(limit).cut(load, self.cost, precious.min(places - 1.0));
-            self.strained_reviews = 0;
         }
     }
 }

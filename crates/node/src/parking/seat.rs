@@ -76,15 +76,16 @@ impl Seat {
     }
 
     /// Once an epoch. A reach that has no key yet never calls this, and so is never parked.
-    pub fn report(&mut self, outlook: Outlook, delays: Delays, delta: Duration) {
+    pub fn report(&mut self, outlook: Outlook, is_dark: bool, delays: Delays, delta: Duration) {
         self.is_in_flood = outlook.is_in_flood;
         let (ruling, ringer) = (Arc::clone(&self.ruling), self.ringer.clone());
         let mut state = lock(&self.parking.state);
         (state.period, state.delta) = (Duration::from_millis(self.schedule.period_ms), delta);
         state.reaches.insert(self.reach, Entry { is_in_flood: self.is_in_flood, ruling, ringer });
         if self.parked.is_none() {
-            // The epoch before a waking was parked, not late.
-            let is_on_time = std::mem::take(&mut self.has_woken) || outlook.is_on_time;
+            // The epoch before a waking was parked, and a dark reach is late at any load.
+            let is_excused = std::mem::take(&mut self.has_woken) || is_dark;
+            let is_on_time = Some(outlook.is_on_time).filter(|it| *it || !is_excused);
             state.samples.push(Sample { delays, is_on_time });
         }
     }

@@ -143,3 +143,19 @@ fn l3_a_delay_that_parking_does_not_cure_is_let_be() {
     });
     assert!(parked.count() < 40);
 }
+
+#[test]
+fn l3_every_reach_is_served_once_a_stall_has_ended_though_a_harmless_delay_stays() {
+    for (short_of, pressure) in [(Means::Disk, 0.0), (Means::Disk, 0.7), (Means::Link, 1.5)] {
+        let mut places = Places::default();
+        let stalled = Load { pressure: 30.0, short_of, busy: 0.1, cores: 1.0, late: 1.0 };
+        for _ in 0..2 {
+            (0..8).for_each(|_| places.review(stalled, 100, 0.0));
+            assert!(places.limit().is_some());
+            for _ in 0..20 {
+                places.review(Load { pressure, late: 0.0, ..stalled }, 100, 0.0);
+                assert_eq!(places.limit(), None);
+            }
+        }
+    }
+}

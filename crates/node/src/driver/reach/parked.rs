@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use basin_api::Sample;
 use basin_protocol::Event;
+use basin_reading::Quorum;
 use basin_reading::warning::Warning;
 
 use super::Reach;
@@ -33,11 +34,22 @@ impl Reach {
     }
 
     pub(super) fn report_the_load(&mut self) {
+        let is_dark = self.seat.is_some() && self.hears_too_few_stations();
         if let Some(seat) = self.seat.as_mut().filter(|_| self.archive.earliest_epoch().is_some()) {
             let link = self.links.with(|transport, now| transport.link_delay(now));
             let delays = Delays { link, disk: self.commits.last_took() };
-            seat.report(self.machine.outlook(), delays, self.delta);
+            seat.report(self.machine.outlook(), is_dark, delays, self.delta);
         }
+    }
+
+    fn hears_too_few_stations(&self) -> bool {
+        let Some(roster) = self.archive.roster_in_force() else { return false };
+        let is_a_station = |key| roster.stations.iter().any(|it| it.key == key);
+        let heard = self.links.with(|transport, now| {
+            let recent = transport.last_arrivals().filter(|(_, at)| now < *at + 2 * self.period());
+            recent.filter(|(key, _)| is_a_station(*key)).count()
+        });
+        heard < Quorum::of(roster.stations.len()).honest_alone()
     }
 
     pub(super) fn parking_warning(&self) -> Option<Warning> {
