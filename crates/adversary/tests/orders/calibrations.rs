@@ -226,3 +226,24 @@ fn o11_a_calibration_that_lapses_holds_up_no_later_epoch() {
     world.run_epochs(2);
     assert!(world.run_epochs(3).all(|it| world.level_mm(it) == Some(STAGE_MM)));
 }
+
+#[test]
+fn l3_a_calibration_neither_hides_a_flood_nor_makes_one() {
+    for stage_mm in [CREST_MM, STAGE_MM] {
+        let (mut world, step) = still_river();
+        let is_in_flood_after = |world: &mut World, epochs| {
+            for _ in 0..epochs {
+                world.run_epochs(0);
+                world.run_for_ms(world.plan.period_ms / 2);
+                world.give_vitals(STATIONS.end);
+            }
+            [0, STATIONS.end].map(|id| world.outlook(id).is_in_flood)
+        };
+        assert_eq!(is_in_flood_after(&mut world, 2), [false; 2]);
+        STATIONS.for_each(|id| world.set_gauge(id, move |_| Some(stage_mm)));
+        is_in_flood_after(&mut world, 3);
+        send(&mut world, vec![step]);
+        see_through(&mut world, MINUTE_MS);
+        assert_eq!(is_in_flood_after(&mut world, 30), [stage_mm == CREST_MM; 2]);
+    }
+}

@@ -25,6 +25,8 @@ const RECALLED_DOUBLINGS: u32 = 14;
 pub(super) struct Flood {
     /// The base less its rise since 1970, which makes it the least of all that has been seen on that scale.
     base: Option<(Scale, i64)>,
+    /// How far above the base it was last seen. A calibration changes the levels, and not this.
+    height_mm: i64,
     until: Epoch,
     /// At a witness: the last epoch in which each station said that its gauge is in flood.
     rising: BTreeMap<NodeKey, Epoch>,
@@ -45,10 +47,11 @@ impl Flood {
             return;
         }
         let risen_mm = (rosters.schedule().tick_ms(epoch) / MS_PER_MM) as i64;
-        let known_mm = self.base.filter(|it| it.0 == scale).map_or(i64::MAX, |it| it.1);
-        let base_mm = known_mm.min(i64::from(high_mm) - risen_mm);
-        self.base = Some((scale, base_mm));
-        if i64::from(low_mm) - risen_mm >= base_mm + RISE_MM {
+        let [low_mm, high_mm] = [low_mm, high_mm].map(|it| i64::from(it) - risen_mm);
+        let known = self.base.filter(|it| it.0 == scale);
+        let base_mm = known.map_or(high_mm - self.height_mm, |it| it.1.min(high_mm));
+        (self.base, self.height_mm) = (Some((scale, base_mm)), (low_mm - base_mm).max(0));
+        if self.height_mm >= RISE_MM {
             self.until = self.until.max(epoch + HELD_EPOCHS);
         }
     }
