@@ -18,7 +18,7 @@ The older entries that are linked here argue with four witnesses. With five, mos
 
 | Case | Why it stays |
 |---|---|
-| The signed level is off by up to the tolerance | Forced beside dead stations, since either camp may be the liars: [case 1](limits-checked.md), [bug 500](bug-500-flagged-gauges-let-liars-block.md). The 100 mm after shorter delays is a choice against late epochs: [bug 296](bug-296-two-slow-radios.md). Dams [go by the bracket](dams-act-on-the-bracket.md) |
+| The signed level is off by up to the tolerance | A relay without reports warns by it, or it would [hide floods](levels-without-reports.md). Forced beside dead stations, since either camp may be the liars: [case 1](limits-checked.md), [bug 500](bug-500-flagged-gauges-let-liars-block.md). The 100 mm after shorter delays is a choice against late epochs: [bug 296](bug-296-two-slow-radios.md). Dams [go by the bracket](dams-act-on-the-bracket.md) |
 | An epoch is signed with under 16 honest stations | Forced, because liars who behave cannot be told from honest stations: [trial](trials-on-stolen-keys.md#liars-make-up-the-16-who-sign) |
 | A cut-off station's reports are lost | Forced if its disk is lost, since no other copy can exist. The limit of 45 days is a choice that bounds its disk, and a leaver's record is not collected: [decision](a-cut-off-stations-record.md) |
 
@@ -72,7 +72,7 @@ The older entries that are linked here argue with four witnesses. With five, mos
 | The signer picked a forged branch, and a recovery undid an eviction | The operator names the branch, and evictions are repeated ([O12](../docs/protocol.md#o-orders)) |
 | A dead command's steps stayed live | [An expiry for each step](an-expiry-for-each-step.md) |
 | A frozen gauge or a dead logger gave an old level | [Gauges show life](gauges-show-life.md), and [a restart revives nothing](gauges-are-checked-once.md) |
-| A relay without an epoch's reports warned by a level that liars had moved | [Levels without reports](levels-without-reports.md) |
+| A relay without an epoch's reports ended a warning by a level that liars had moved | [Levels without reports](levels-without-reports.md) |
 | Converted flood stages were off | [Stages are stated](stages-are-stated.md) |
 | The public feed lacked a flood without saying so, and a peer's warning outlasted its stage | [A feed for each reach, and messages that name all they end](warnings-from-the-bracket.md) |
 | Reports were deleted after 30 days, or on any client's word | [Receipts](receipts-for-reports.md) |

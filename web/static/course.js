@@ -7,11 +7,11 @@ export const isOnDatum = ({ stage_epochs }, { epoch }) => !(epoch < stage_epochs
 
 /**
  * Only a stage that the river has already reached gets the benefit of the hysteresis.
- * Liars may have moved a level by the tolerance, if the relay lacks its reports (evidence.rs).
+ * Liars may have lowered a level by the tolerance, if the relay lacks its reports (evidence.rs).
  */
 function nextStage({ stages, hysteresis_mm, tolerance_mm }, held, { level_mm, lacks_reports }) {
-  const [below_mm, above_mm] = lacks_reports ? [tolerance_mm ?? 0, tolerance_mm ?? Infinity] : [0, 0];
-  const leeway_mm = (stage) => (stage.level_mm <= heightOf(held) ? above_mm + hysteresis_mm : -below_mm);
+  const doubt_mm = lacks_reports ? (tolerance_mm ?? Infinity) : 0;
+  const leeway_mm = (stage) => (stage.level_mm <= heightOf(held) ? doubt_mm + hysteresis_mm : 0);
   return stages.filter((stage) => level_mm + leeway_mm(stage) >= stage.level_mm).pop();
 }
 

@@ -49,6 +49,17 @@ pub async fn next_event(
 async fn take_live(reach: &Reach, ReportEventJson { epoch, report }: ReportEventJson) {
     let _turn = reach.report_checks.lock().await;
     if epoch.abs_diff(reach.archive.open_epoch()) > LIVE_EPOCHS {
+        // The clock may be ahead, and the newest readings still need their reports. Those go to the
+        // files alone, or old ones could push the present's out of memory.
+        if reach.archive.newest(0..=Epoch::MAX).is_some_and(|it| epoch.abs_diff(it) <= LIVE_EPOCHS)
+        {
+            let (archive, roster) = (reach.archive.clone(), reach.roster_at(epoch));
+            let keep = move || match &genuine_news((&archive, &roster), epoch, &[report])[..] {
+                [] => Ok(()),
+                news => archive.record_reports(epoch, news),
+            };
+            reach.disk.aside(keep).await.ok();
+        }
         return;
     }
     // Until the epoch is in memory, what follows would read its file on a thread that all reaches need.

@@ -4,8 +4,9 @@
 //! end can raise a stage, and only its high end can lower one. A signed level takes the bracket's place
 //! wherever both give the same stage, since every relay holds the same level and anybody can check it.
 //!
-//! A relay may hold a signed level and too few of its reports. Liars can have moved that level by the reach's
-//! tolerance and no further, so the level give or take the tolerance stands in for the bracket.
+//! A relay may hold a signed level and too few of its reports. Beyond the fault limits, liars can have moved
+//! that level by the reach's tolerance, so it lowers a stage only from so far below. But it raises one as it
+//! stands, since a relay can lack every report while nobody lies, and must not hide a flood then.
 
 use std::ops::Deref;
 
@@ -90,12 +91,9 @@ impl Evidence {
     }
 }
 
-/// Where the river may be, by a signed level alone. Without a tolerance nothing bounds it. The level
-/// then raises a stage, since a relay that gets no reports must still warn, and lowers none.
+/// What stands in for the bracket. Without a tolerance, nothing says how much higher the river may be.
 fn doubt_mm(roster: &Roster, level_mm: i32) -> [i32; 2] {
-    roster.settings.tolerance_mm.map_or([level_mm, i32::MAX], |it| {
-        [level_mm.saturating_sub_unsigned(it), level_mm.saturating_add_unsigned(it)]
-    })
+    [level_mm, level_mm.saturating_add_unsigned(roster.settings.tolerance_mm.unwrap_or(u32::MAX))]
 }
 
 /// Whether the level leads to a stage that the bracket allows, whichever stage stood before.

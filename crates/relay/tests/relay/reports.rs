@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use basin_api::ReportedEvents;
-use basin_api::wire::{OutcomeJson, ReportsJson};
+use basin_api::wire::{OutcomeJson, ReportEventJson, ReportJson, ReportsJson};
 use basin_protocol::roster::Change;
 use basin_reading::{Epoch, Member, Report, Schedule, SignedReport};
 use basin_relay::ReportRetention;
@@ -177,6 +177,20 @@ async fn a_stream_that_floods_with_reports_is_ended() {
     let events = client().stream_with_reports(&source.member.http, "/", None).await.unwrap();
     let ended = ReportedEvents::new(events).next(PATIENCE, PATIENCE, |_| async {}).await;
     assert!(ended.unwrap_err().to_string().contains("too many reports"));
+}
+
+#[tokio::test]
+async fn a_relay_whose_clock_is_ahead_keeps_the_reports_of_its_newest_readings() {
+    let mut rig = Rig::new(Group::unhurried(), 100);
+    let epoch = rig.first_epoch + 1;
+    let report = reports(&rig, epoch, 1..=1, 1000)[0];
+    let station = rig.rosters.charter().stations.iter().find(|it| it.key == report.station);
+    let report = ReportJson::new(station.unwrap(), &report, Default::default());
+    let json = serde_json::to_string(&ReportEventJson { epoch, report }).unwrap();
+    rig.witnesses[0].serve_instead(babbler(format!("event: report\ndata: {json}\n\n").leak(), 1));
+    let relay = rig.relay();
+    relay.archive.record(&[rig.group.reading(rig.first_epoch)]).unwrap();
+    until_holding(&relay, epoch, 1).await;
 }
 
 /// An archive that keeps reports in the rig's directory.

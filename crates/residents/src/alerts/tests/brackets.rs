@@ -123,12 +123,12 @@ fn a_level_that_is_fetched_before_its_reports_neither_raises_nor_ends_a_warning(
 fn a_level_whose_reports_never_come_proves_only_what_the_tolerance_leaves() {
     let (mut relay, mut consumer) = (Relay::with_stations(), Consumer::default());
     let levels: [(_, &[_]); 6] = [
-        (3400, &NONE),
-        (3500, &[WATCH]),
+        (2999, &NONE),
+        (3000, &[WATCH]),
         (2700, &[WATCH]),
         (2400, &[WATCH]),
         (2399, &NONE),
-        (MAJOR_MM, &[MAJOR]),
+        (6000, &[MAJOR]),
     ];
     for (minute, (level_mm, standing)) in (10..).zip(levels) {
         relay.learn(minute..minute + 1, level_mm);
