@@ -25,4 +25,6 @@ A relay signed for reports that it had not kept, in two ways. Both were shown by
 - It dropped reports of a roster that it had yet to learn, unless a voucher gave that roster away. It now refuses to count an answer as copied if any report names a station or a scale that its own roster lacks.
 - It did not ask for an epoch of which it held 16 reports, so the witness deleted the other 14. Before a receipt it now asks for every epoch that lacks any seat's report. While a station is out, that fetches each hour once more from each witness, which is about 3 MB.
 
+A third way was found on real processes. A relay that started with its clock a year ahead signed for all reports up to 364.8 days ahead, and copied no old file until then. It now counts a file's age from its newest outcome, as the witness does.
+
 `basin init` now tells the witnesses their relays' keys. The enrolment cannot: it is written before the relays exist, and every site gets it, so a key that was derived from it would be every station's too.

@@ -52,9 +52,10 @@ pub async fn fill_from_a_witness(reach: &Arc<Reach>, witness: &str) {
 async fn relieve(reach: &Arc<Reach>, witness: &str, turns: &Semaphore) {
     let (first_epoch, mut copied_before) = (first_epoch(reach).await, 0);
     loop {
-        let ago = |epochs| reach.archive.open_epoch().saturating_sub(epochs);
+        // Not by the clock: one that is ahead would have it sign for reports that are yet to come.
+        let newest = reach.archive.newest(0..=Epoch::MAX).unwrap_or(0);
         let first = first_epoch.max(copied_before);
-        let end = *ReportFiles::span_of(ago(SPARE_REPORT_EPOCHS)).start();
+        let end = *ReportFiles::span_of(newest.saturating_sub(SPARE_REPORT_EPOCHS)).start();
         if copied_before < end {
             match copy_old(reach, witness, first..end, turns).await {
                 Ok(()) => {
@@ -64,14 +65,12 @@ async fn relieve(reach: &Arc<Reach>, witness: &str, turns: &Semaphore) {
                 // Neither a full disk nor a witness that keeps no files is soon mended.
                 Err(
                     Untaken::Store(_) | Untaken::Client(ClientError::Refused { status: 404, .. }),
-                ) => {}
-                Err(why) => {
-                    rest(reach, witness, &why).await;
-                    continue;
-                }
+                ) => sleep(LIST_EVERY).await,
+                Err(why) => rest(reach, witness, &why).await,
             }
+        } else {
+            sleep(RETRY).await;
         }
-        sleep(LIST_EVERY).await;
     }
 }
 

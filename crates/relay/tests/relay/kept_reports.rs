@@ -413,11 +413,29 @@ async fn no_receipt_is_signed_for_reports_of_a_roster_that_the_relay_lacks() {
         witness.publish_roster(rig.rosters.newest().shared(), Some("garbled".into()));
         spare(&rig, epoch, &[2..=30, 77..=77].map(|it| reports(&rig, epoch, it, 1000)).concat());
         assert_eq!(witness.reports(epoch).len(), 29 + usize::from(is_a_swap));
+        witness.record(&[rig.group.reading(rig.group.now())]).unwrap();
         let relay = rig.relay();
         until_holding(&relay, epoch, 29).await;
         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
         assert!(!is_signed_for(&rig, &relay, epoch).await);
     }
+}
+
+#[tokio::test]
+async fn a_receipt_goes_by_the_newest_outcome_since_the_clock_may_be_ahead() {
+    let mut rig = by_the_minute(14);
+    let epoch = rig.first_epoch;
+    rig.start(0..1);
+    spare(&rig, epoch, &reports(&rig, epoch, 1..=30, 1000));
+    let witness = &rig.witnesses[0].archive;
+    witness.publish_voucher(rig.group.vouch_for(rig.rosters.charter()));
+    witness.record(&[rig.group.reading(epoch)]).unwrap();
+    let relay = rig.relay();
+    eventually("it has the reading", async || relay.archive.outcome(epoch).is_some()).await;
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    assert!(!is_signed_for(&rig, &relay, epoch).await);
+    witness.record(&[rig.group.reading(rig.group.now())]).unwrap();
+    eventually("it signs", async || is_signed_for(&rig, &relay, epoch).await).await;
 }
 
 #[tokio::test]
