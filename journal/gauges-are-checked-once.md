@@ -10,7 +10,7 @@
 | Save the last value, and wait if the first one after a start is the same | Rejected: a gauge may move once more and then freeze |
 | **Save the time of the last change, and believe a gauge without one only at the station's very first sample** | Chosen. A quick restart costs no report, and a long one earns no time |
 
-The saved time may be too early, which is safe. So it is written every 15 s at most, and never synced. Modbus had a check of its own for a counter that must move every epoch. That is now the same rule without a maximum age.
+The saved time may be too early, which is safe. So it is written at most every 15 s, or every quarter of a shorter `max_age_s`, and never synced. Modbus had a check of its own for a counter that must move every epoch. That is now the same rule without a maximum age.
 
 ## Byte order
 
@@ -20,4 +20,6 @@ To demand that of every station, or at every start, would have broken configurat
 ## A logger's file that is called a recording
 
 A station that sees rows added as their time comes now saves a checksum of the rows so far. After a restart, a file that begins with those rows still expires, and any other is a recording again.
-A logger that died before the station saw it write leaves the very bytes of a recording, whose last row must hold for ever.
+For a while one added row was enough. That broke the contract for whoever extends a recording by hand: every station fell silent a minute after the row, and a restart did not help.
+It again takes two additions, or three that are dated in the future, as in the release before.
+A logger that died before the station saw it write twice leaves the very bytes of a recording, whose last row must hold for ever.

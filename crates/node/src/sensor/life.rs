@@ -32,7 +32,7 @@ impl<Answer: PartialEq> Life<Answer> {
 
     /// `memory` is a file that carries the last sign of life over a restart.
     pub fn without_counter(max_age_s: u32, memory: Option<&Path>) -> Self {
-        Self { past: Some(Past::read(memory)), ..Self::with_counter(Some(max_age_s)) }
+        Self { past: Some(Past::read(memory, max_age_s)), ..Self::with_counter(Some(max_age_s)) }
     }
 
     /// A sample has passed without an answer, so a change since the last one may be old.
@@ -74,22 +74,26 @@ struct Past {
     file: Option<PathBuf>,
     /// `None` until the station's first sample ever.
     sign_ms: Option<u64>,
+    /// So much of the maximum age may be lost at a restart.
+    write_every_ms: u64,
 }
 
 impl Past {
-    const WRITE_EVERY_MS: u64 = 15_000;
-
-    fn read(file: Option<&Path>) -> Self {
+    fn read(file: Option<&Path>, max_age_s: u32) -> Self {
         let sign_ms = file.and_then(|it| match fs::read_to_string(it) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             text => Some(text.ok().and_then(|it| it.trim().parse().ok()).unwrap_or(0)),
         });
-        Self { file: file.map(Into::into), sign_ms }
+        Self {
+            file: file.map(Into::into),
+            sign_ms,
+            write_every_ms: 250 * u64::from(max_age_s.min(60)),
+        }
     }
 
     fn note(&mut self, sign: Instant) {
         let sign_ms = now_ms().saturating_sub(sign.elapsed().as_millis() as u64);
-        if self.sign_ms.is_none_or(|it| it.abs_diff(sign_ms) >= Self::WRITE_EVERY_MS) {
+        if self.sign_ms.is_none_or(|it| it.abs_diff(sign_ms) >= self.write_every_ms) {
             self.sign_ms = Some(sign_ms);
             self.file.iter().for_each(|it| drop(fs::write(it, format!("{sign_ms}\n"))));
         }
@@ -128,6 +132,17 @@ mod tests {
             assert!(life.judge(9, ago(0)).is_ok());
             assert!(restarted().judge(9, ago(0)).is_ok(), "a quick restart costs no report");
         }
+    }
+
+    #[test]
+    fn a_quick_restart_costs_no_report_though_the_maximum_age_is_short() {
+        let dir = tempfile::tempdir().unwrap();
+        let restarted = || Life::without_counter(9, Some(&dir.path().join("life")));
+        let mut life = restarted();
+        for (answer, seconds) in [(7, 12), (7, 2), (8, 1)] {
+            life.judge(answer, ago(seconds)).ok();
+        }
+        assert!(restarted().judge(8, ago(0)).is_ok());
     }
 
     #[test]

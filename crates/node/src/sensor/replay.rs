@@ -1,7 +1,7 @@
 //! A [`Trace`] as a station's gauge. Each sample looks at the file, and reads it if it has changed.
 //!
 //! The configuration says whose file it is. A logger's rows expire, and a recording's hold until
-//! the next. A recording's last row holds for ever, unless rows have been added to it:
+//! the next. A recording's last row holds for ever, unless rows have been added to it again and again:
 //! its owner may then have named the wrong kind, and no report is better than an old level. A restart
 //! does not undo that, if the rows were added as their time came.
 
@@ -86,7 +86,9 @@ pub struct TraceFile {
     trace: Trace,
     /// Why the file, as it is now, cannot be read.
     fault: Option<String>,
-    /// Rows have been added to this recording, or one is being written.
+    /// How often rows have been added to this recording.
+    growths: u32,
+    /// That is too often for somebody who extends it by hand, or a row is being written.
     is_growing: bool,
     /// Another recording has taken its place, whose last line has no end.
     is_unsettled: bool,
@@ -114,6 +116,7 @@ impl TraceFile {
             version,
             trace,
             fault: None,
+            growths: 0,
             is_growing,
             is_unsettled,
             memory: None,
@@ -131,7 +134,7 @@ impl TraceFile {
     /// What a station would report at this time. It blocks while it looks at the file.
     pub fn sample_mm(&mut self, time_ms: u64) -> Result<i32> {
         // A file that has gone has no news, and the trace that was read still holds.
-        let now = version(&self.path);
+        let (now, growths) = (version(&self.path), self.growths);
         if now.is_some() && (now != self.version || self.is_unsettled) {
             self.fault = self.read_again(now).err().map(|it| format!("{it:#}"));
         }
@@ -151,8 +154,10 @@ impl TraceFile {
             ensure!(is_fresh, "the trace's last measurement is older than `max_age_s`");
         } else {
             let is_recent = ahead_ms >= -1000 * i64::from(DEFAULT_MAX_AGE_S);
+            let (has_grown, is_ahead) = (self.growths > growths, ahead_ms > MAX_AHEAD_MS);
+            self.is_growing |= has_grown && self.growths > 1 + u32::from(is_ahead);
             self.is_remembered &= self.is_growing;
-            if self.is_growing && !self.is_remembered && is_recent && ahead_ms <= MAX_AHEAD_MS {
+            if has_grown && self.is_growing && !self.is_remembered && is_recent && !is_ahead {
                 let write = |it| fs::write(it, self.trace.fingerprint(usize::MAX)).is_ok();
                 self.is_remembered = self.memory.as_ref().is_none_or(write);
             }
@@ -181,12 +186,13 @@ impl TraceFile {
         if !text.ends_with('\n') && !goes_on && !self.is_growing {
             self.is_unsettled = !is_settled;
             ensure!(is_settled, "its last line may be half written");
-            self.trace = Trace::from_text(&text)?;
+            (self.trace, self.growths) = (Trace::from_text(&text)?, 0);
             return Ok(());
         }
         let trace = trace?;
-        self.is_growing &= goes_on;
-        self.is_growing |= trace.extends(&self.trace) || !text.ends_with('\n');
+        self.is_growing = self.is_growing && goes_on || !text.ends_with('\n');
+        let growths = self.growths.saturating_add(trace.extends(&self.trace).into());
+        self.growths = if goes_on { growths } else { 0 };
         self.trace = trace;
         Ok(())
     }
@@ -246,6 +252,31 @@ mod tests {
     }
 
     #[test]
+    fn a_recording_that_somebody_has_extended_holds_its_last_row() {
+        for second in [5, 100] {
+            let steps = [("", 0), ("100,7\n", second), ("", 100), ("", 9000)];
+            assert_eq!(reports(None, steps)[3], Some(7));
+        }
+        let steps = [("100,7\n", 5), ("200,8\n", 10), ("", 200), ("", 9000)];
+        assert_eq!(reports(None, steps)[3], Some(8), "rows for the future may be added twice");
+    }
+
+    #[test]
+    fn a_restart_replays_a_recording_whose_rows_were_added_before_their_time() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, memory) = (dir.path().join("trace"), dir.path().join("memory"));
+        let (mut file, trace) = open(dir.path(), "0,1\n", None);
+        let mut trace = trace.remembering(memory.clone());
+        for second in [1, 2, 3] {
+            writeln!(file, "{second}00,7").unwrap();
+            trace.sample_mm(1000 * second).unwrap();
+        }
+        assert!(trace.sample_mm(300_000).is_ok() && trace.sample_mm(400_000).is_err());
+        let mut trace = TraceFile::open(&path, 0, None).unwrap().remembering(memory);
+        assert_eq!(trace.sample_mm(400_000).unwrap(), 7);
+    }
+
+    #[test]
     fn a_recording_never_expires_unless_rows_are_added() {
         let steps = [("", 9000), ("9000,7\n", 9000), ("9005,8\n", 9005), ("", 9065), ("", 9066)];
         assert_eq!(reports(None, steps), [Some(1000), Some(7), Some(8), Some(8), None]);
@@ -260,9 +291,11 @@ mod tests {
             (file, trace.remembering(dir.path().join("memory")))
         };
         let (mut file, mut trace) = started("0,1\n");
-        writeln!(file, "5,2").unwrap();
-        assert_eq!(trace.sample_mm(5000).unwrap(), 2);
-        assert!(started("0,1\n5,2\n10,3\n").1.sample_mm(9_000_000).is_err());
+        for second in [5, 10] {
+            writeln!(file, "{second},2").unwrap();
+            assert_eq!(trace.sample_mm(1000 * second).unwrap(), 2);
+        }
+        assert!(started("0,1\n5,2\n10,2\n15,3\n").1.sample_mm(9_000_000).is_err());
         assert_eq!(started("0,1\n5,7\n").1.sample_mm(9_000_000).unwrap(), 7, "another recording");
     }
 
@@ -285,6 +318,8 @@ mod tests {
         open(dir.path(), "0,2\n30,3\n", None);
         assert_eq!(trace.sample_mm(9_000_000).unwrap(), 3);
         open(dir.path(), "0,2\n30,3\n60,4\n", None);
+        assert_eq!(trace.sample_mm(9_000_000).unwrap(), 4, "it was replaced, and has grown once");
+        open(dir.path(), "0,2\n30,3\n60,4\n90,5\n", None);
         assert!(trace.sample_mm(9_000_000).is_err());
         open(dir.path(), "0,5\n", None);
         assert_eq!(trace.sample_mm(9_000_000).unwrap(), 5, "even if the last had grown");
