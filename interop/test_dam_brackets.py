@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 
 from support.basin import SmallBasin, small_basin
-from support.dam import BRACKETED, GOOD, MISSED, NO_LEVEL, Dam, run_dam
+from support.dam import BRACKETED, GOOD, MISSED, NO_LEVEL, OTHER_DATUM, Dam, run_dam
 from support.system import ROOT, get_json, wait_for
 
 STATIONS = [f"r01-s{number:02}" for number in range(1, 9)]
@@ -138,6 +138,47 @@ def test_a_dam_has_a_bracket_after_a_calibration_that_too_few_can_sign(
         for dam in [dam_on(basin, stack, source) for source in ("relay1", HONEST[1])]:
             dam.wait_until(quality=BRACKETED, level_mm=1005)
             assert dam.bracket() == (1005, 1030)
+
+
+def test_dams_keep_their_datums_through_two_rosters_that_too_few_can_sign(
+    basin: SmallBasin, tmp_path: Path
+) -> None:
+    def calibrate(zero_mm: int, *rows: str) -> None:
+        points = f"0,{zero_mm}\n9000,{zero_mm + 9000}\n"
+        (tmp_path / "table.csv").write_text("raw_mm,level_mm\n" + points)
+        tables = [f"calibrate,r01,{name},table.csv" for name in STATIONS]
+        orders = tmp_path / "orders.csv"
+        orders.write_text("\n".join(["action,reach,name,value", *rows, *tables, ""]))
+        basin.command("swap", f"--list={orders}")
+
+    def start(stack: ExitStack) -> tuple[Dam, Dam]:
+        sources = [basin.cluster.processes[it].http for it in ("relay1", HONEST[0])]
+        new = run_dam(tmp_path / "new", key, PERIOD_MS, sources, 'datum = "NAVD88"')
+        old = run_dam(tmp_path / "old", key, PERIOD_MS, sources)
+        return stack.enter_context(old), stack.enter_context(new)
+
+    key, residents = basin.key_pem(), basin.directory / "residents.toml"
+    stages = "datums.NAVD88 = { stages_mm = [482600, 483200, 483900] }"
+    residents.write_text(residents.read_text().replace('"r01"\n', f'"r01"\n{stages}\n', 1))
+    with ExitStack() as stack:
+        old, new = start(stack)
+        old.wait_until(quality=GOOD)
+        for name in (*LIARS, HONEST[-1]):
+            basin.kill(name)
+        old.wait_until(quality=BRACKETED)
+        calibrate(480_000, "set,r01,datum,NAVD88")
+        new.wait_until(quality=BRACKETED, level_mm=481_000)
+        assert old.wait_until(quality=OTHER_DATUM).level_mm < 2000
+        calibrate(480_200)
+        new.wait_until(quality=BRACKETED, level_mm=481_200)
+
+    with ExitStack() as stack:
+        old, new = start(stack)
+        new.wait_until(quality=BRACKETED, level_mm=481_200)
+        assert watch([old], 1) == {(OTHER_DATUM, NO_LEVEL)}
+        basin.start(HONEST[-1])
+        new.wait_until(quality=GOOD)
+        assert watch([old], 1) == {(OTHER_DATUM, NO_LEVEL)}
 
 
 def test_a_dam_starts_after_one_of_the_last_three_witnesses_has_restarted(

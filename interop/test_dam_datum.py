@@ -1,14 +1,16 @@
 """A dam that is given no datum remembers its first, whatever becomes of its files."""
 
 import json
+import time
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
 
-from support.dam import GOOD, OTHER_DATUM, TIME_UNVERIFIED, run_dam
+from support.dam import BRACKETED, GOOD, OTHER_DATUM, TIME_UNVERIFIED, run_dam
 from support.source import KEY_PEM, PERIOD_MS, SECRET, WITNESSES, ScriptedSource, epoch_now, reading
 from support.system import wait_for
-from support.witnesses import sign, voucher
+from support.witnesses import reports, sign, voucher
 
 
 @pytest.mark.parametrize("fault", ["unwritable", "damaged", "cut short", "another key"])
@@ -73,3 +75,26 @@ def test_no_level_is_good_until_a_source_shows_the_rosters_text(tmp_path: Path) 
             source.voucher["roster_text"] = text
             source.send(reading(epoch_now() + 1, 4000))
             dam.wait_until(quality=GOOD, level_mm=4000)
+
+
+def test_reports_on_the_old_datum_give_no_level_once_a_calibration_covers_their_epoch(
+    tmp_path: Path,
+) -> None:
+    with ScriptedSource() as source:
+        source.voucher = voucher(SECRET, PERIOD_MS, 1, WITNESSES, "datum NGVD29\n")
+        with run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address], 'datum = "NAVD88"') as dam:
+            dam.wait_until(quality=OTHER_DATUM)
+            date = epoch_now() + 1
+            wait_for("its date", lambda: epoch_now() >= date)
+            # The calibration is settled late, so the stations have reported on the old datum.
+            source.send(*reports(date, 3000))
+            time.sleep(0.2)
+            source.voucher = voucher(
+                SECRET, PERIOD_MS, date, WITNESSES, f"scale {date}\ndatum NAVD88\n"
+            )
+            source.witnesses = [replace(it, generation=date) for it in WITNESSES]
+            source.send(*reports(date + 1, 483_000, date)[:1])
+            while epoch_now() < date + 2:
+                assert dam.block().level_mm != 3000
+            source.send(*reports(date + 2, 483_000, date))
+            dam.wait_until(quality=BRACKETED, level_mm=483_000)

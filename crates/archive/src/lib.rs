@@ -18,6 +18,7 @@ mod scrub;
 mod standing;
 mod store;
 mod undecided;
+pub mod vmclock;
 
 use std::time::{SystemTime, UNIX_EPOCH};
 

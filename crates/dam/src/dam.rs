@@ -65,6 +65,9 @@ impl Reach {
         if let Some(generation) = signed.endorsement.as_ref().and_then(|it| self.guard.endorse(it))
         {
             tracing::info!(reach = %self.pin.reach, generation, source, "learned a roster that has no voucher yet");
+            if self.guard.status().is_on_another_datum {
+                tracing::error!(reach = %self.pin.reach, "{OTHER_DATUM}");
+            }
             self.doubts.send_replace(());
         }
         Ok(())

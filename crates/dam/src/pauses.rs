@@ -3,13 +3,11 @@
 //! Its VMClock device counts restores and migrations, and its hardware clock goes on through any pause. Either
 //! sign can only make the dam ask the time again, so a false one costs no right level for long.
 
-use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::fs;
 use std::path::PathBuf;
 
-const VMCLOCK: &str = "/dev/vmclock0";
-/// Of `disruption_marker` and `vm_generation_counter`, in the kernel's `vmclock_abi`.
-const VMCLOCK_OFFSETS: [u64; 2] = [16, 104];
+use basin_archive::vmclock::VmClock;
+
 const HARDWARE_CLOCK: &str = "/sys/class/rtc/rtc0/since_epoch";
 /// The hardware clock shows whole seconds.
 const HARDWARE_SLACK_MS: u64 = 1500;
@@ -21,12 +19,12 @@ const UNKNOWN_PAUSE_MS: u64 = 86_400_000;
 #[derive(Clone, Copy)]
 struct Look {
     up_ms: u64,
-    counters: [Option<[u8; 8]>; 2],
+    counters: Option<[Option<u64>; 2]>,
     hardware_ms: Option<u64>,
 }
 
 pub struct Pauses {
-    vmclock: Option<File>,
+    vmclock: Option<VmClock>,
     hardware_clock: PathBuf,
     last: Option<Look>,
     total_ms: u64,
@@ -34,12 +32,11 @@ pub struct Pauses {
 
 impl Pauses {
     pub fn of_this_machine() -> Self {
-        let vmclock = std::env::var("BASIN_VMCLOCK").unwrap_or_else(|_| VMCLOCK.into());
-        Self::shown_by(vmclock.into(), HARDWARE_CLOCK.into())
+        Self::shown_by(VmClock::open().ok(), HARDWARE_CLOCK.into())
     }
 
-    fn shown_by(vmclock: PathBuf, hardware_clock: PathBuf) -> Self {
-        Self { vmclock: File::open(vmclock).ok(), hardware_clock, last: None, total_ms: 0 }
+    fn shown_by(vmclock: Option<VmClock>, hardware_clock: PathBuf) -> Self {
+        Self { vmclock, hardware_clock, last: None, total_ms: 0 }
     }
 
     /// How much time may have passed since the first call, beyond what `up_ms` has counted.
@@ -61,13 +58,10 @@ impl Pauses {
     }
 
     fn look(&self, up_ms: u64) -> Look {
-        let counter = |offset| {
-            let mut bytes = [0; 8];
-            self.vmclock.as_ref()?.read_exact_at(&mut bytes, offset).ok().map(|()| bytes)
-        };
+        let counters = self.vmclock.as_ref().map(|it| [it.disruption(), it.generation()]);
         let seconds = fs::read_to_string(&self.hardware_clock).ok();
         let hardware_ms = seconds.and_then(|it| it.trim().parse::<u64>().ok()?.checked_mul(1000));
-        Look { up_ms, counters: VMCLOCK_OFFSETS.map(counter), hardware_ms }
+        Look { up_ms, counters, hardware_ms }
     }
 }
 
@@ -79,7 +73,7 @@ mod tests {
     fn a_pause_shows_on_the_hardware_clock_and_its_whole_seconds_do_not() {
         let directory = tempfile::tempdir().unwrap();
         let clock = directory.path().join("since_epoch");
-        let mut pauses = Pauses::shown_by(directory.path().join("none"), clock.clone());
+        let mut pauses = Pauses::shown_by(None, clock.clone());
         let looks = [(0, 100), (100, 101), (200, 101), (9200, 110), (9300, 170)];
         let totals_ms = looks.map(|(up_ms, seconds)| {
             fs::write(&clock, format!("{seconds}\n")).unwrap();

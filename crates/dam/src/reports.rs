@@ -40,8 +40,15 @@ pub struct Reports {
 impl Reports {
     /// Takes a genuine voucher that replaces the last.
     pub fn vouch(&mut self, voucher: &Voucher, annex: &VouchedAnnex) {
+        // Stations that learn of a calibration late have reported on the old scale after its date.
+        let before = Vec::from_iter(self.levels_mm.keys().map(|it| (*it, self.scale_at(*it))));
         let new = (voucher.clone(), annex.scale);
         self.vouchers = self.vouchers.pop().into_iter().chain([new]).collect();
+        for (epoch, scale) in before {
+            if self.scale_at(epoch) != scale {
+                self.levels_mm.remove(&epoch);
+            }
+        }
         self.recovery = annex.recovery;
         self.positions.retain(|key, _| voucher.witnesses.iter().any(|(_, it)| it == key));
     }
@@ -68,8 +75,15 @@ impl Reports {
         told.get(WitnessQuorum::of(voucher.witnesses.len()).one_honest().checked_sub(1)?).copied()
     }
 
+    /// `None` too if a calibration between the two vouchers has put the epoch on another scale.
     fn voucher_at(&self, epoch: Epoch) -> Option<&(Voucher, Scale)> {
-        self.vouchers.iter().rfind(|(it, _)| it.from_epoch <= epoch)
+        let (_, newest) = self.vouchers.last()?;
+        let held = self.vouchers.iter().rfind(|(it, _)| it.from_epoch <= epoch);
+        held.filter(|(_, scale)| scale == newest || epoch < newest.from_epoch)
+    }
+
+    fn scale_at(&self, epoch: Epoch) -> Option<Scale> {
+        self.voucher_at(epoch).map(|(_, scale)| *scale)
     }
 
     /// Returns whether it could judge the report. If not, the roster may have changed.

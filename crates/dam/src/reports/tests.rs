@@ -135,3 +135,19 @@ fn a_source_that_withholds_the_witnesses_answers_cannot_hide_leavers_for_long() 
     tell(&mut reports, 100..104, 5, 0);
     assert_eq!(reports.unseen_leavers(600_000), Some(0));
 }
+
+/// Stations that have yet to learn of a calibration report on the old scale after its date.
+#[test]
+fn reports_that_a_calibration_has_voided_count_for_no_bracket_once_the_dam_knows_of_it() {
+    let scale = Scale { from_epoch: EPOCH };
+    // The dam may also learn of the calibration only by the roster after it.
+    for next in [voucher(1, EPOCH, 0..30), voucher(2, EPOCH + 1, 0..30)] {
+        let mut reports = vouched();
+        give(&mut reports, 0..16, EPOCH - 1, 1450);
+        give(&mut reports, 0..16, EPOCH, 1450);
+        reports.vouch(&next, &VouchedAnnex { scale, ..VouchedAnnex::default() });
+        assert_eq!((bound(&reports, EPOCH - 1), bound(&reports, EPOCH)), (Some((0, 16)), None));
+        give(&mut reports, 0..16, EPOCH, 1450);
+        assert_eq!(bound(&reports, EPOCH), None);
+    }
+}
