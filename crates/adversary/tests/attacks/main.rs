@@ -15,6 +15,7 @@ mod late_shares;
 mod old_epochs;
 mod old_rosters;
 mod old_secrets;
+mod parked;
 mod parts;
 mod pleas;
 mod repairs;

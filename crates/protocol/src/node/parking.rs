@@ -4,8 +4,8 @@
 //! so a station keeps its record (A9). A notice silences a peer only towards its sender, so a liar gains no
 //! more by it than by not listening.
 //!
-//! A parked witness answers no echo (A7). But while too few witnesses serve to make a quorum, no honest one
-//! can need a share, so a station then gives none. The notice thus stands in for the warning.
+//! A parked witness answers no echo (A7). So a station's echo counts only while a quorum serves, and a witness
+//! that parks first shows the stations any proposal that it might yet have shown them (A8).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,9 +13,9 @@ use basin_reading::{Epoch, NodeKey};
 
 use super::flood::Flood;
 use super::{Node, Turn};
+use crate::agreement::Proposal;
 use crate::machine::{Action, Event, Outlook};
-use crate::signing::{Reply, Topic};
-use crate::wire::{Message, ToWitness};
+use crate::wire::{Conflict, Message, ToStation};
 
 /// No message is on its way for so many periods, so one that comes later shows that its sender is back.
 const IN_FLIGHT_PERIODS: u64 = 4;
@@ -27,6 +27,8 @@ pub(super) struct Parking {
     /// The peers that it is due to, and the epoch in which each was last sent it.
     due: BTreeSet<NodeKey>,
     told: BTreeMap<NodeKey, Epoch>,
+    /// The proposals that go out with the notice.
+    unshown: Vec<Proposal>,
     /// Each witness's newest notice, and when it came by the monotonic clock.
     theirs: BTreeMap<NodeKey, (Notice, u64)>,
     pub flood: Flood,
@@ -114,6 +116,12 @@ impl Node {
         self.parking.own = Some(Notice { is_parked, number });
         self.parking.due.extend(self.known.peers.keys());
         self.parking.told.clear();
+        let open = turn.view(&self.known).epoch();
+        let near = (open.saturating_sub(1)..=open + 1).filter(|_| is_parked);
+        let unsigned = near.filter(|it| turn.ledger.signed_mm(*it).is_none());
+        self.parking
+            .unshown
+            .extend(unsigned.flat_map(|it| self.known.history.proposals.of(it)).cloned());
         // T1: one signature gives every station what it would otherwise ask for.
         if let Some(word) = (!is_parked).then(|| self.give_its_word(turn)).flatten() {
             turn.send(self.peers_but(None), &word);
@@ -146,17 +154,26 @@ impl Node {
 
     /// After each event: drops what nobody would read, and adds the only messages that parking lets through.
     pub(super) fn withhold(&mut self, turn: &mut Turn) {
+        if let Some(station) = &mut self.station {
+            let parked = self.parking.theirs.iter().filter(|(_, it)| it.0.is_parked);
+            station.note_parked(turn.view(&self.known), parked.map(|it| *it.0));
+        }
         if self.parking.own.is_none() && self.parking.theirs.is_empty() {
             return;
         }
-        let (gives_no_share, parking) = (self.lacks_a_serving_quorum(), &mut self.parking);
+        let parking = &mut self.parking;
         turn.actions.retain_mut(|action| {
-            let Action::Send { to, bytes, .. } = action else { return true };
+            let Action::Send { to, .. } = action else { return true };
             to.retain(|it| {
                 *it == self.known.me || !parking.is_parked() && !parking.is_parked_at(it)
             });
-            !(to.is_empty() || gives_no_share && is_a_share(bytes))
+            !to.is_empty()
         });
+        for proposal in std::mem::take(&mut parking.unshown) {
+            let stations = self.known.peers.iter().filter(|it| !it.1.is_witness).map(|it| *it.0);
+            let shown = ToStation::Conflict(Conflict::Rival(proposal));
+            turn.send(stations.collect(), &Message::ToStation(shown));
+        }
         let open = turn.view(&self.known).epoch();
         // Two witnesses whose notices of waking were both lost would otherwise never speak again.
         if parking.own.is_some_and(|it| !it.is_parked) {
@@ -179,11 +196,4 @@ impl Node {
             turn.send(parked.collect(), &Message::Rising);
         }
     }
-}
-
-fn is_a_share(bytes: &[u8]) -> bool {
-    matches!(
-        Message::decode(bytes),
-        Ok(Message::ToWitness(ToWitness::Signing(Reply { topic: Topic::Reading(_), .. })))
-    )
 }

@@ -4,7 +4,7 @@
 //! gets both echoes within Δ/2, and answers whichever comes second with the other's proposal. That
 //! answer is back within Δ of the echo, so its station never signs.
 //!
-//! The argument needs five things of this file:
+//! The argument needs six things of this file:
 //!
 //! - The witness must hold the first proposal. If it asks for the prevotes, the wait begins again.
 //! - Everybody must be able to check the proposal. So the echo waits until the station has known the
@@ -13,6 +13,8 @@
 //!   when the driver has sent the echo, and it goes by the monotonic clock.
 //! - The echo must not queue on the radio. Lying witnesses can keep hundreds of epochs open and then propose
 //!   them all, so the echoes of past epochs go one at a time.
+//! - The witness must not have parked the reach (L2). An echo counts only if a quorum has served from Δ before it, and
+//!   is otherwise sent again. Without that Δ, two witnesses that wake together could each hear only one side.
 //! - An answer that has arrived must be read. A wake follows the mail, but the process may stall between the
 //!   two. The wait therefore ends only at the wake after the one that finds its time over.
 //!
@@ -38,7 +40,7 @@ const DELTAS_BETWEEN_LATE_ECHOES: u64 = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
-    /// The roster is too new, or another past epoch has just been echoed.
+    /// The roster is too new, too few witnesses serve, or another past epoch has just been echoed.
     Unsent,
     /// The echo has been handed to the driver.
     Leaving,
@@ -54,11 +56,21 @@ struct Echoed {
     checked: Grounded,
     instance: Instance,
     stage: Stage,
+    /// When the echo was sent from which the wait counts.
+    sent_ms: u64,
     has_sent_prevotes: bool,
     /// The witnesses that have been sent the echo.
     told: BTreeSet<NodeKey>,
     /// When the stage may be over. After the wait, when to ask for the signature.
     wake_at_ms: Option<u64>,
+}
+
+/// The times before which no echo is sent.
+#[derive(Default)]
+struct NotBefore {
+    past_epoch_ms: u64,
+    /// L2: Δ after a quorum of witnesses began to serve.
+    served_ms: u64,
 }
 
 impl Echoed {
@@ -71,30 +83,31 @@ impl Echoed {
     }
 
     /// Sends the echo from which the wait counts, unless it is too soon.
-    fn send(&mut self, view: View, next_late_ms: &mut u64) -> Option<Effect> {
+    fn send(&mut self, view: View, not_before: &mut NotBefore) -> Option<Effect> {
         let (now_ms, roster) = (view.now.unix_ms, &self.instance.roster);
         let spread_ms = roster.known_since_ms.saturating_add(roster.delta_ms());
         let is_late = self.stage == Stage::Unsent && self.instance.epoch < view.epoch();
-        let turn_ms = if is_late { *next_late_ms } else { 0 };
+        let turn_ms = if is_late { not_before.past_epoch_ms } else { 0 }.max(not_before.served_ms);
         self.wake_at_ms = Some(now_ms.max(spread_ms).max(turn_ms));
         if now_ms < spread_ms || now_ms < turn_ms {
             return None;
         }
         if is_late {
-            *next_late_ms = now_ms.saturating_add(DELTAS_BETWEEN_LATE_ECHOES * roster.delta_ms());
+            not_before.past_epoch_ms =
+                now_ms.saturating_add(DELTAS_BETWEEN_LATE_ECHOES * roster.delta_ms());
         }
         let spare_ms = DELTAS_TO_SPARE * roster.delta_ms();
         self.has_sent_prevotes |= now_ms >= self.instance.last_call_ms().saturating_add(spare_ms);
-        self.stage = Stage::Leaving;
+        (self.stage, self.sent_ms) = (Stage::Leaving, now_ms);
         self.told.extend(view.known.peers.keys());
         Some(self.message(view, self.has_sent_prevotes))
     }
 
-    fn wake(&mut self, view: View, next_late_ms: &mut u64) -> Option<Effect> {
+    fn wake(&mut self, view: View, not_before: &mut NotBefore) -> Option<Effect> {
         let (now, delta_ms) = (view.now, self.instance.roster.delta_ms());
         self.wake_at_ms.take_if(|at_ms| *at_ms <= now.unix_ms)?;
         let (stage, in_ms) = match self.stage {
-            Stage::Unsent => return self.send(view, next_late_ms),
+            Stage::Unsent => return self.send(view, not_before),
             Stage::Leaving => {
                 let until_monotonic_ms = now.monotonic_ms + delta_ms;
                 (Stage::Waiting { until_monotonic_ms }, until_monotonic_ms - now.monotonic_ms)
@@ -119,8 +132,9 @@ impl Echoed {
 #[derive(Default)]
 pub struct Echoes {
     by_epoch: BTreeMap<Epoch, Echoed>,
-    /// No past epoch is echoed sooner.
-    next_late_ms: u64,
+    not_before: NotBefore,
+    /// When each witness that has ever parked the reach woke it. That is never while it is parked.
+    woke_ms: BTreeMap<NodeKey, u64>,
 }
 
 impl Echoes {
@@ -153,11 +167,12 @@ impl Echoes {
                 checked,
                 instance,
                 stage,
+                sent_ms: 0,
                 has_sent_prevotes: false,
                 told,
                 wake_at_ms: None,
             };
-            effects.extend(first.insert(new).send(view, &mut self.next_late_ms));
+            effects.extend(first.insert(new).send(view, &mut self.not_before));
         }
         effects.extend(view.lacks_proposal(proposal).then(|| Effect::Proposed(proposal.clone())));
         effects
@@ -169,7 +184,33 @@ impl Echoes {
         echoed.has_sent_prevotes = true;
         match echoed.stage {
             Stage::Waited => Some(echoed.message(view, true)),
-            _ => echoed.send(view, &mut self.next_late_ms),
+            _ => echoed.send(view, &mut self.not_before),
+        }
+    }
+
+    /// L2: takes the witnesses that have the reach parked now. One alone can put no echo off.
+    pub fn note_parked(&mut self, view: View, parked: impl Iterator<Item = NodeKey>) {
+        let now_ms = view.now.unix_ms;
+        self.woke_ms.values_mut().filter(|it| **it == u64::MAX).for_each(|it| *it = now_ms);
+        self.woke_ms.extend(parked.map(|witness| (witness, u64::MAX)));
+        if self.woke_ms.is_empty() {
+            return;
+        }
+        let roster = view.known.rosters.in_force(now_ms);
+        let from_ms =
+            |key| self.woke_ms.get(key).map_or(0, |it| it.saturating_add(roster.delta_ms()));
+        let mut times_ms = Vec::from_iter(roster.witnesses.iter().map(|it| from_ms(&it.key)));
+        let served_ms = *times_ms.select_nth_unstable(roster.witness_quorum().settling() - 1).1;
+        if std::mem::replace(&mut self.not_before.served_ms, served_ms) == served_ms {
+            return;
+        }
+        for (epoch, it) in self
+            .by_epoch
+            .iter_mut()
+            .filter(|(_, it)| it.sent_ms < served_ms || it.stage == Stage::Unsent)
+        {
+            it.stage = Stage::Unsent;
+            it.wake_at_ms = view.ledger.outcome(*epoch).is_none().then_some(served_ms.max(now_ms));
         }
     }
 
@@ -198,6 +239,6 @@ impl Echoes {
     }
 
     pub fn wake(&mut self, view: View) -> Vec<Effect> {
-        self.by_epoch.values_mut().filter_map(|it| it.wake(view, &mut self.next_late_ms)).collect()
+        self.by_epoch.values_mut().filter_map(|it| it.wake(view, &mut self.not_before)).collect()
     }
 }

@@ -30,7 +30,7 @@ mod upkeep;
 
 use std::sync::Arc;
 
-use basin_reading::{Epoch, Schedule};
+use basin_reading::{Epoch, NodeKey, Schedule};
 
 use self::calls::PendingCall;
 use self::calm::Calm;
@@ -120,6 +120,11 @@ impl Station {
 
     pub fn on_roster(&mut self, view: View) {
         self.echoes.on_roster(&view.known.rosters);
+    }
+
+    /// After each event: the witnesses that have the reach parked (L2).
+    pub fn note_parked(&mut self, view: View, parked: impl Iterator<Item = NodeKey>) {
+        self.echoes.note_parked(view, parked);
     }
 
     /// The page that it has found true may call a signed epoch missed (K7).
