@@ -98,7 +98,8 @@ impl Echoed {
         }
         let spare_ms = DELTAS_TO_SPARE * roster.delta_ms();
         self.has_sent_prevotes |= now_ms >= self.instance.last_call_ms().saturating_add(spare_ms);
-        (self.stage, self.sent_ms) = (Stage::Leaving, now_ms);
+        self.stage = Stage::Leaving;
+        self.sent_ms = now_ms;
         self.told.extend(view.known.peers.keys());
         Some(self.message(view, self.has_sent_prevotes))
     }
