@@ -112,7 +112,7 @@ fn each_host_gets_its_own_secrets_only_and_the_commands_work_without_the_rest() 
         found.replace("./nodes/", "").replace("/identity.key", "")
     };
     assert_eq!(secrets("one"), "r01-s01\nr01-s03\nw1\n");
-    assert_eq!(secrets("two"), "r01-s02\nr01-s04\n");
+    assert_eq!(secrets("two"), "r01-s02\nr01-s04\nrelay1/pins/receipts.key\n");
     assert_eq!(secrets("b"), "./authority.key\n");
 
     rig.refuses("up one --detach --host 127.0.0.2", &["only the processes of 127.0.0.1"]);

@@ -45,10 +45,10 @@ fn each_error_names_its_key() {
         ("w1", "rm -r data; ln -s gone data", ["`data_dir`", "not a directory"]),
         ("w1", "mkdir pid", ["`pid_file`", "a directory"]),
         ("r01-s01", ABSENT_PROGRAM, ["`sensor.command`", "./gauge"]),
-        ("relay1", "mkdir pins; touch pins/r01.charter-0123", ["`pin_dir`", "cannot use"]),
+        ("relay1", "touch pins/r01.charter-0123", ["`pin_dir`", "cannot use"]),
         ("relay1", "mkdir data/r01; touch data/r01/charter-0123", ["`data_dir`", "cannot use"]),
         ("relay1", "sed -i 's/^http.*/http = \"relay\"/' config.toml", ["`http`", "\"relay\""]),
-        ("relay1", "mkdir pins; echo torn >pins/r01.pem", ["`pin_dir`", "r01.pem"]),
+        ("relay1", "echo torn >pins/r01.pem", ["`pin_dir`", "r01.pem"]),
         ("relay1", "sed -i s/r02/r03/ $(find ../.. -name 'residents*')", ["`residents`", "r03"]),
     ] {
         let rig = Rig::init(&SMALL.replace("--reaches 1", "--reaches 2"));
