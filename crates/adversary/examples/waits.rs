@@ -75,6 +75,8 @@ enum Overtime {
     /// It is free, and ends so long after the last call.
     Short(u64),
     Paid(Tariff),
+    /// The same, but an epoch that is on time costs nothing.
+    PaidIfLate(Tariff),
 }
 
 /// The late epochs in the first minute, ten minutes and hour of these floods. It takes a `group` of liars
@@ -88,7 +90,7 @@ fn late(rule: Overtime, group: usize, aim: usize, floods: &[Flood]) -> [u64; 3] 
             let limit_ms = match rule {
                 Overtime::Forfeit => OVERTIME_MS * u64::from(spent[group - 1] < 3),
                 Overtime::Short(ms) => ms,
-                Overtime::Paid(it) => {
+                Overtime::Paid(it) | Overtime::PaidIfLate(it) => {
                     it.limit_ms(spent[group - 1], OVERTIME_MS).unwrap_or(OVERTIME_MS)
                 }
             };
@@ -97,8 +99,11 @@ fn late(rule: Overtime, group: usize, aim: usize, floods: &[Flood]) -> [u64; 3] 
             for (rank, spent) in spent.iter_mut().enumerate() {
                 let paid_ms = if rank < group { waited_ms } else { 0 };
                 *spent = match rule {
-                    Overtime::Paid(it) if paid_ms == 0 => it.earn(*spent),
-                    Overtime::Paid(it) => it.earn(it.charge(*spent, paid_ms - 1, OVERTIME_MS)),
+                    Overtime::PaidIfLate(it) if !is_late => it.earn(*spent),
+                    Overtime::Paid(it) | Overtime::PaidIfLate(it) => match paid_ms {
+                        0 => it.earn(*spent),
+                        _ => it.earn(it.charge(*spent, paid_ms - 1, OVERTIME_MS)),
+                    },
                     _ => *spent + Spent::from(is_late && paid_ms > 0),
                 };
             }
@@ -143,7 +148,12 @@ fn main() {
     let paid = |saved, epochs_to_earn, squarings| {
         Overtime::Paid(Tariff { saved, epochs_to_earn, squarings })
     };
-    let others = [paid(3, 720, 1), paid(2, 2880, 2), paid(1, 720, 2)];
+    let others = [
+        paid(3, 720, 1),
+        paid(2, 2880, 2),
+        paid(1, 720, 2),
+        Overtime::PaidIfLate(Tariff::OVERTIME),
+    ];
     let rules = [Overtime::Forfeit, Overtime::Short(500), Overtime::Paid(Tariff::OVERTIME)];
     for (rule, group) in rules.into_iter().chain(others).flat_map(|it| [(it, 7), (it, 1)]) {
         let aims = Vec::from_iter((1..AIMS_MS.len()).map(|aim| late(rule, group, aim, &floods)));
