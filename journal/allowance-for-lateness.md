@@ -4,10 +4,10 @@
 On a calm river they forced the last call in every epoch. In a steep flood they forced the overtime too, and about 3% of epochs were late.
 No rule about one epoch helps, since liars that hold back look like honest radios that stall. But honest radios are seldom late.
 
-**The decision.** Each station pays for the waits that it causes, from two saved balances (A2, A3). One account replaces the list of absences and the list of forfeited overtimes.
+**The decision.** Each station pays for the wait up to the last call, from a saved balance (A2). The overtime stays free, and a station loses it for an hour after three late epochs (A3).
 `last_call.rs` stays: it remembers nothing between epochs, and guards against fast clocks. There is no new setting.
 
-The model is `cargo run -p basin-adversary --example waits`. It uses the product's radios and tariffs, and assumes that the spoilers are known.
+The model is `cargo run -p basin-adversary --example waits`. It uses the product's radios and tariff, and assumes that the spoilers are known.
 
 ## The wait up to the last call
 
@@ -29,32 +29,41 @@ Stations are no longer sent the reports that miss a close on under 24. Witnesses
 | A free wait, as before | 13 (0) | 228 (0) |
 | **The allowance** | 13 (0) | 228 (0) |
 | A third of its earnings | 13 (0) | 1,652 (10) |
-| A free overtime, as before | 0 | 0 |
+| **A free overtime, as before** | 0 | 0 |
 | A free overtime that ends at 2,375 ms | 0 | 16 (0) |
-| **A paid overtime** | 0 | 0 |
+| A paid overtime | 0 | 0 |
 
 In the simulator, with ten times the stalls, sleepers lied by 90 mm in 1,004 of 1,500 epochs, and by 400 mm in as many. No reading was out of range, before or after.
-A station that really is late in most epochs does lose the wait. That can cost a reading up to 100 mm, or up to the tolerance once the station has spent its overtime too.
+A station that is over 430 ms late in every epoch does lose the wait in the end. That can cost a reading up to 100 mm.
 
 ## The steep flood
 
-In the model, a wait until 1,875 ms makes 0.01% of epochs late. Until 2,675 ms it makes 0.07%, until 3,525 ms 4.1%, and until 3,950 ms 8.5%. So the overtime's price is the fourth power of its share.
+In the model, a wait until 1,875 ms makes 0.01% of epochs late. Until 2,675 ms it makes 0.07%, until 3,525 ms 4.1%, and until 3,950 ms 8.5%.
 The table has the late epochs of one flood, at the liars' best aim.
 
 | Rule, in the model | First minute | First 10 minutes | First hour |
 |---|--:|--:|--:|
 | Before: any one liar forces the overtime, and forfeits it after three late epochs | 0.96 | 9.9 | 42 |
-| Only for stations that could move the level by 100 mm, which takes about seven on an even slope | 0.96 | 5.9 | 6.1 |
-| Paid for, by itself. This is also the result of both rules where the honest gauges have a gap | 0.96 | 2.9 | 3.9 |
-| **Both, on an even slope** | 0.36 | 0.37 | 0.61 |
-| Both, with a square for the price and three whole overtimes saved | 0.49 | 0.51 | 0.74 |
-| Both, with one whole overtime saved | 0.17 | 0.17 | 0.47 |
+| **Only for stations that could move the level by 100 mm,** which takes about seven on an even slope. Where the honest gauges have a gap, one is enough, and the first row holds | 0.96 | 5.9 | 6.1 |
+| Also paid for, on an even slope (`b41ab38d`) | 0.36 | 0.37 | 0.61 |
+| The same with a gap | 0.96 | 2.9 | 3.9 |
+| Paid for only in late epochs, on an even slope | 0.95 | 4.9 | 14 |
+| The same with a gap | 0.96 | 9.9 | 30 |
 | A free overtime that ends at 2,375 ms | 0.01 | 0.04 | 0.30 |
 
-The last two rows are faster, and weaken the range. One whole overtime does not cover radios that stall for 3.5 s in four epochs running, and a short overtime covers no such stall.
+**The paid overtime was built, and lost.** A station could save two whole overtimes and earned one an hour. The price was the fourth power of the share.
+The model found its range no weaker, because the model's radios stall independently from epoch to epoch. A congested tower does not.
+On real processes, three honest stations were paused for 3.5 s at every tick, beside 14 gauges that read 450 mm high. Every epoch was on time.
+The last release signed all ten levels in range. With the paid overtime, the sixth and all later ones were 450 mm out.
 
-**The target of 99.5% is missed in a flood's first minute.** In the simulator, liars with clean records make 0.5 to 0.7 epochs of a flood late on an even slope of 450 mm, nearly all at its start. With a gap, and before the changes to the signing, they made about two late in the first three minutes.
-A liar with a full balance cannot be told from an honest radio in its first long stall, so any rule that keeps the range gives it that overtime.
+To pay only for late epochs mends that scene. But liars then aim at a cheaper overtime, and get more late epochs on an even slope. And a radio that takes over 3.75 s loses the overtime after two late epochs, where it had three.
+So the count of late epochs is back. It no longer counts a wait in vain three times, since a liar could report at the last moment instead.
+
+**The target of 99.5% is missed, and no rule for the wait can meet it with this range.** Liars that are late beside honest gauges which differ look just like honest radios that are late beside lies.
+Both send the same reports at the same times, so it does not help to look afterwards at whether the late reports mattered. A gain must come from signing faster after an overtime.
+
+**Why the 100 mm holds with fewer overtimes.** The witness puts all the awaited reports at the lowest level that it holds, and then at the highest. If the honest reports would then outnumber the lies, the first result is not above the honest range and the second is not below it.
+It waits unless its level is within 100 mm of both. If the lies would still be as many, no wait ever assured the range.
 
 ## What failed, or was not built
 
@@ -63,5 +72,6 @@ A liar with a full balance cannot be told from an honest radio in its first long
 - **A trial signing during the overtime.** Liars would behave in the trial, and spoil the real attempt.
 - **One budget for the whole reach.** Liars could spend it, and then lie while honest radios stall.
 - **A long overtime only across a gap between reports.** Liars can stagger their lies, and then five stalled radios give an error of 200 mm.
-- **No fine.** A liar that was always late spent each epoch's earnings in the next, and so held each epoch of a flood up for 400 ms past the last call.
+- **No fine.** A liar that was always late spent each epoch's earnings in the next. With the paid overtime, that held each epoch of a flood up for 400 ms past the last call.
+- **Payment from the fifteenth report.** Fourteen liars and one honest station whose clock was 2 s ahead made fast witnesses charge all the timely stations. From the seventh epoch on, levels were 90 mm out of range. Payment now begins after the sixteenth, as the last call does.
 - **Two slips.** A report that waited in a batch was charged as late, which would have kept an honest station in debt. And a bid at the end of an overtime left out the reports that had come during it.

@@ -1,11 +1,11 @@
 //! Compares rules for the wait for reports (A2, A3), over more epochs than the simulator can run.
 //!
-//! The radios and the tariffs are the product's own code. There are 16 honest stations on `field` links,
+//! The radios and the tariff are the product's own code. There are 16 honest stations on `field` links,
 //! and 14 liars. The witnesses act as one, nothing is lost, and the coordinators know who spoils. So an
 //! epoch is signed once every honest radio has answered the proposal. Times count from the tick.
 
 use basin_links::{Profile, Radio};
-use basin_protocol::agreement::tariff::{Spent, Tariff};
+use basin_protocol::agreement::tariff::Tariff;
 
 const HONEST: usize = 16;
 const LIARS: usize = 14;
@@ -70,13 +70,10 @@ fn missing(
 
 #[derive(Clone, Copy, Debug)]
 enum Overtime {
-    /// A station loses it after three late epochs in an hour.
+    /// The product's rule: a station loses it after three late epochs in an hour.
     Forfeit,
     /// It is free, and ends so long after the last call.
     Short(u64),
-    Paid(Tariff),
-    /// The same, but an epoch that is on time costs nothing.
-    PaidIfLate(Tariff),
 }
 
 /// The late epochs in the first minute, ten minutes and hour of these floods. It takes a `group` of liars
@@ -84,29 +81,16 @@ enum Overtime {
 fn late(rule: Overtime, group: usize, aim: usize, floods: &[Flood]) -> [u64; 3] {
     let mut counts = [0; 3];
     for flood in floods {
-        let mut spent: [Spent; LIARS] = [0; LIARS];
+        let mut late_epochs = [0; LIARS];
         for (epoch, would_be_late) in (0..).zip(flood) {
-            spent.sort_unstable();
+            late_epochs.sort_unstable();
             let limit_ms = match rule {
-                Overtime::Forfeit => OVERTIME_MS * u64::from(spent[group - 1] < 3),
+                Overtime::Forfeit => OVERTIME_MS * u64::from(late_epochs[group - 1] < 3),
                 Overtime::Short(ms) => ms,
-                Overtime::Paid(it) | Overtime::PaidIfLate(it) => {
-                    it.limit_ms(spent[group - 1], OVERTIME_MS).unwrap_or(OVERTIME_MS)
-                }
             };
             let forced = if limit_ms >= AIMS_MS[aim] { aim } else { 0 };
-            let (waited_ms, is_late) = (AIMS_MS[forced], would_be_late[forced]);
-            for (rank, spent) in spent.iter_mut().enumerate() {
-                let paid_ms = if rank < group { waited_ms } else { 0 };
-                *spent = match rule {
-                    Overtime::PaidIfLate(it) if !is_late => it.earn(*spent),
-                    Overtime::Paid(it) | Overtime::PaidIfLate(it) => match paid_ms {
-                        0 => it.earn(*spent),
-                        _ => it.earn(it.charge(*spent, paid_ms - 1, OVERTIME_MS)),
-                    },
-                    _ => *spent + Spent::from(is_late && paid_ms > 0),
-                };
-            }
+            let is_late = would_be_late[forced];
+            late_epochs[..group].iter_mut().for_each(|it| *it += u32::from(is_late && forced > 0));
             for (count, epochs) in counts.iter_mut().zip([12, 120, EPOCHS_AN_HOUR]) {
                 *count += u64::from(is_late && epoch < epochs);
             }
@@ -129,7 +113,6 @@ fn main() {
         ("a third of its earnings", Some(Tariff { epochs_to_earn: 115, ..Tariff::WAIT }), wait),
         ("a free overtime", None, overtime),
         ("a free overtime until 2,375 ms", None, (LAST_CALL_MS, 2375)),
-        ("a paid overtime", Some(Tariff::OVERTIME), overtime),
     ] {
         let [usual, thrice] = arrivals_ms.each_ref().map(|it| missing(tariff, span, it));
         println!("  {name}: {usual:?}, and with three times the stalls {thrice:?}");
@@ -145,17 +128,8 @@ fn main() {
         println!("After a wait until {} ms, {percent:.2}% are late", LAST_CALL_MS + ms);
     }
     println!("Late epochs in a flood's first [12, 120, 720], at the liars' best aim for each:");
-    let paid = |saved, epochs_to_earn, squarings| {
-        Overtime::Paid(Tariff { saved, epochs_to_earn, squarings })
-    };
-    let others = [
-        paid(3, 720, 1),
-        paid(2, 2880, 2),
-        paid(1, 720, 2),
-        Overtime::PaidIfLate(Tariff::OVERTIME),
-    ];
-    let rules = [Overtime::Forfeit, Overtime::Short(500), Overtime::Paid(Tariff::OVERTIME)];
-    for (rule, group) in rules.into_iter().chain(others).flat_map(|it| [(it, 7), (it, 1)]) {
+    let rules = [Overtime::Forfeit, Overtime::Short(500)];
+    for (rule, group) in rules.into_iter().flat_map(|it| [(it, 7), (it, 1)]) {
         let aims = Vec::from_iter((1..AIMS_MS.len()).map(|aim| late(rule, group, aim, &floods)));
         let worst = |at: usize| aims.iter().map(|it| it[at]).max().unwrap_or(0) as f64;
         println!(

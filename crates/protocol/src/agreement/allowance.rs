@@ -1,17 +1,19 @@
 //! Whose report or view a witness waits for, and for how long (A2, A3).
 //!
 //! A member is *awaited* if it was heard in one of the last two epochs, since a radio stalls for less
-//! than a period. A station is awaited only for as long as it can pay by the [`Tariff`]. It has one
-//! balance for the wait up to the last call, and one for the overtime.
+//! than a period. Up to the last call, a station is awaited only for as long as it can pay by the [`Tariff`].
 //!
 //! **Why liars cannot drain an honest station's balance.** A station pays only for the time that its own
 //! report was missing, counted from when the reports proved it to be late.
+//!
+//! **Why the overtime is free.** It is all that stops a large lie, and honest radios can be slow for hours.
+//! So a station loses it only for making epochs late. That takes three, since liars can make the first ones
+//! late by spoiling the signing, until the coordinators have found them out (S7).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use basin_reading::{Epoch, Member, NodeKey};
-use serde::{Deserialize, Serialize};
 
 use super::Instance;
 use super::tariff::{Spent, Tariff};
@@ -25,6 +27,9 @@ const LABEL: &str = "allowances";
 const EPOCHS_BETWEEN_SAVES: u64 = 12;
 /// A bit for each of the last two epochs.
 const BOTH_EPOCHS: u8 = 0b11;
+const LATE_EPOCHS_TO_FORFEIT: u8 = 3;
+/// An hour at the usual period.
+const FORFEIT_EPOCHS: u64 = 720;
 
 /// The members that have been heard lately.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,14 +38,8 @@ pub struct Awaited {
     pub witnesses: Seats,
 }
 
-/// What one station has spent. A station without an account has full balances.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Account {
-    wait: Spent,
-    overtime: Spent,
-}
-
-pub type Accounts = BTreeMap<NodeKey, Account>;
+/// What each station has spent. One without an account has a full balance.
+pub type Accounts = BTreeMap<NodeKey, Spent>;
 
 /// For how long each station has held up one kind of wait.
 #[derive(Default)]
@@ -75,6 +74,8 @@ pub struct Allowances {
     offenders: BTreeSet<NodeKey>,
     accounts: Accounts,
     saved: Accounts,
+    /// For each station, the last late epoch that gave it overtime, and how many count against it.
+    late_epochs: BTreeMap<NodeKey, (Epoch, u8)>,
 }
 
 impl Allowances {
@@ -90,11 +91,24 @@ impl Allowances {
 
     /// Notes whose reports and views came in an epoch, and charges its bill. An epoch in which the witness
     /// heard no quorum of stations may say more of the witness than of the others, and does not count.
-    pub fn settle(&mut self, instance: &Instance, authors: Seats, viewers: Seats, bill: &Bill) {
+    pub fn settle(
+        &mut self,
+        instance: &Instance,
+        (authors, viewers): (Seats, Seats),
+        bill: &Bill,
+        is_signed: bool,
+    ) {
         let (roster, offenders) = (&instance.roster, std::mem::take(&mut self.offenders));
         if authors.len() < roster.quorum().honest_alone() {
             return;
         }
+        for (seat, key) in keys(&roster.stations).filter(|_| !is_signed) {
+            if bill.overtime.waited_ms.contains_key(&seat) && self.has_overtime(key) {
+                let (last, count) = self.late_epochs.entry(*key).or_default();
+                (*last, *count) = (instance.epoch, *count + 1);
+            }
+        }
+        self.late_epochs.retain(|_, (last, _)| instance.epoch.abs_diff(*last) < FORFEIT_EPOCHS);
         let authors =
             authors.without(offenders.iter().filter_map(|it| roster.station_seat(it)).collect());
         let unheard = [(&roster.stations, authors), (&roster.witnesses, viewers)].map(|it| {
@@ -103,18 +117,12 @@ impl Allowances {
         });
         self.unheard = unheard.into_iter().flatten().filter(|it| it.1 != 0).collect();
         let accounts = keys(&roster.stations).map(|(seat, key)| {
-            let settle = |tariff: Tariff, spent, meter: &Meter, whole_ms| {
-                let waited_ms = meter.waited_ms.get(&seat);
-                let spent = waited_ms.map_or(spent, |ms| tariff.charge(spent, *ms, whole_ms));
-                if authors.contains(seat) { tariff.earn(spent) } else { spent }
-            };
-            let Account { wait, overtime } = self.account(key);
-            let wait = settle(Tariff::WAIT, wait, &bill.wait, instance.wait_ms());
-            let overtime =
-                settle(Tariff::OVERTIME, overtime, &bill.overtime, instance.overtime_ms());
-            (*key, Account { wait, overtime })
+            let (spent, waited_ms) = (self.spent(key), bill.wait.waited_ms.get(&seat));
+            let spent =
+                waited_ms.map_or(spent, |ms| Tariff::WAIT.charge(spent, *ms, instance.wait_ms()));
+            (*key, if authors.contains(seat) { Tariff::WAIT.earn(spent) } else { spent })
         });
-        self.accounts = accounts.filter(|it| it.1 != Account::default()).collect();
+        self.accounts = accounts.filter(|it| it.1 > 0).collect();
     }
 
     /// The write that is due as this epoch closes. A healthy reach has none.
@@ -135,25 +143,22 @@ impl Allowances {
     /// A2: for how long the richest of these stations can pay. `None` if that is until the last call.
     pub(super) fn wait_limit_ms(&self, instance: &Instance, late: Seats) -> Option<u64> {
         let late = keys(&instance.roster.stations).filter(|it| late.contains(it.0));
-        let least_spent = late.map(|(_, key)| self.account(key).wait).min();
-        least_spent.map_or(Some(0), |it| Tariff::WAIT.limit_ms(it, instance.wait_ms()))
+        Tariff::WAIT.limit_ms(late.map(|(_, key)| self.spent(key)).min()?, instance.wait_ms())
     }
 
-    /// A3: how much overtime this station can pay for. One that went unheard lately may well be dead.
-    pub(super) fn overtime_limit_ms(&self, instance: &Instance, seat: Seat) -> u64 {
-        let (key, whole_ms) = (instance.roster.station_key(seat), instance.overtime_ms());
-        key.filter(|it| self.unheard(it) == 0).map_or(0, |it| {
-            Tariff::OVERTIME.limit_ms(self.account(&it).overtime, whole_ms).unwrap_or(whole_ms)
-        })
+    /// A3: whether this station is awaited past the last call. One that went unheard lately may well be dead.
+    pub(super) fn has_overtime(&self, station: &NodeKey) -> bool {
+        let late_epochs = self.late_epochs.get(station).map_or(0, |(_, count)| *count);
+        self.unheard(station) == 0 && late_epochs < LATE_EPOCHS_TO_FORFEIT
     }
 
     /// The stations that have used up their allowance, for the operator to see.
     pub fn used_up(&self) -> Vec<NodeKey> {
-        let used_up = self.accounts.iter().filter(|(_, it)| Tariff::WAIT.is_empty(it.wait));
+        let used_up = self.accounts.iter().filter(|(_, it)| Tariff::WAIT.is_empty(**it));
         used_up.map(|(key, _)| *key).collect()
     }
 
-    fn account(&self, station: &NodeKey) -> Account {
+    fn spent(&self, station: &NodeKey) -> Spent {
         self.accounts.get(station).copied().unwrap_or_default()
     }
 

@@ -206,7 +206,7 @@ impl Choosing {
         let (now, late) = (at.now, self.late(at).without(self.gathering.batched()));
         let doubted = if self.owes_a_first_bid() { self.doubted } else { Seats::default() };
         let since = |from_ms: Option<u64>| now.unix_ms.checked_sub(from_ms?);
-        self.bill.wait.read(late, || since(self.gathering.late_from_ms(now)));
+        self.bill.wait.read(late, || since(self.gathering.pays_from_ms(now)));
         self.bill.overtime.read(doubted, || since(self.gathering.last_call_ms(now)));
     }
 
@@ -265,14 +265,14 @@ impl Choosing {
         Some(from_ms + self.instance().hops_ms(1))
     }
 
-    /// A3: while the level is in doubt, a station is awaited until the last call, and then for as much
-    /// overtime as it can pay for.
+    /// A3: while the level is in doubt, a station is awaited until the last call, and then through the
+    /// overtime unless it has forfeited that.
     fn doubts_until_ms(&self, at: Context, seat: Seat) -> u64 {
-        let (instance, last_call_ms) = (self.instance(), self.gathering.last_call_ms(at.now));
-        last_call_ms.map_or(instance.overtime_ends_ms(), |it| {
-            let paid_ms = it + at.allowances.overtime_limit_ms(instance, seat);
-            paid_ms.min(instance.overtime_ends_ms()).max(it)
-        })
+        let (instance, ends_ms) = (self.instance(), self.instance().overtime_ends_ms());
+        let last_call_ms = self.gathering.last_call_ms(at.now).unwrap_or(ends_ms);
+        let station = instance.roster.station_key(seat);
+        let has_overtime = station.is_some_and(|it| at.allowances.has_overtime(&it));
+        if has_overtime { ends_ms.max(last_call_ms) } else { last_call_ms }
     }
 
     /// A3: witnesses that await the same views merge them alike, and so as a rule bid the same level.

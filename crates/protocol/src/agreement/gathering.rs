@@ -188,14 +188,21 @@ impl Gathering {
         self.reports.authors().len() >= self.instance.roster.quorum().honest_majority()
     }
 
-    /// A2: when every timely report is in, whatever its clock says. Stations pay for the wait from then on.
-    pub(super) fn late_from_ms(&self, now: Now) -> Option<u64> {
+    /// A2: when every timely report is in, whatever its clock says.
+    fn late_from_ms(&self, now: Now) -> Option<u64> {
         let instance = &self.instance;
         // The report of a station that is held takes two hops more (T3).
         let hops = if self.held.waiting(&self.reports).is_empty() { 1 } else { 3 };
         let by_the_reports_ms = now.unix_ms_at(self.tick_proved_ms?) + instance.hops_ms(hops);
         let by_the_clock_ms = instance.tick_ms() + instance.hops_ms(hops.max(2));
         Some(by_the_reports_ms.max(by_the_clock_ms))
+    }
+
+    /// A2: from when stations pay for the wait. Like the last call, that rests on a quorum of them. Otherwise
+    /// liars and one honest station whose clock is ahead could have a fast witness charge all the timely ones.
+    pub(super) fn pays_from_ms(&self, now: Now) -> Option<u64> {
+        let ticked_ms = self.last_call.ticked_ms(&self.instance, now)?;
+        Some(self.late_from_ms(now)?.max(ticked_ms + self.instance.hops_ms(1)))
     }
 
     /// A2: when the whole wait is over, if that is known yet.
@@ -214,7 +221,11 @@ impl Gathering {
             return None;
         }
         let late_from_ms = self.late_from_ms(now)?;
-        let paid_ms = allowances.wait_limit_ms(&self.instance, late).map(|it| late_from_ms + it);
+        if late.is_empty() {
+            return Some(late_from_ms);
+        }
+        let limit_ms = allowances.wait_limit_ms(&self.instance, late);
+        let paid_ms = limit_ms.and_then(|it| Some(self.pays_from_ms(now)? + it));
         let waited_ms = paid_ms.into_iter().chain(self.last_call_ms(now)).min()?;
         Some(late_from_ms.max(waited_ms))
     }

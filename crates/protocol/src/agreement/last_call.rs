@@ -24,8 +24,7 @@ pub(super) struct LastCall(BTreeMap<NodeKey, u64>);
 impl LastCall {
     /// The station itself has sent its report.
     pub fn on_report(&mut self, instance: &Instance, now: Now, station: NodeKey) {
-        let wait_ms = instance.waited_ms().saturating_sub(instance.tick_ms());
-        self.on_waited(now.monotonic_ms.saturating_add(wait_ms), station);
+        self.on_waited(now.monotonic_ms.saturating_add(wait_ms(instance)), station);
     }
 
     pub fn on_waited(&mut self, monotonic_ms: u64, station: NodeKey) {
@@ -37,9 +36,23 @@ impl LastCall {
     /// call. A witness whose last call passes without them may be well ahead, so it waits that Δ out.
     pub fn ends_ms(&self, instance: &Instance, now: Now) -> Option<u64> {
         let (roster, last_call_ms) = (&instance.roster, instance.last_call_ms());
-        let mut times = Vec::from_iter(roster.stations.iter().filter_map(|it| self.0.get(&it.key)));
-        times.sort_unstable();
-        let waited_ms = now.unix_ms_at(**times.get(roster.quorum().honest_alone() - 1)?);
+        let waited_ms = self.waited_ms(instance, now)?;
         Some(if waited_ms <= last_call_ms { last_call_ms } else { waited_ms + roster.delta_ms() })
     }
+
+    /// When the tick had come for a quorum of stations.
+    pub fn ticked_ms(&self, instance: &Instance, now: Now) -> Option<u64> {
+        Some(self.waited_ms(instance, now)?.saturating_sub(wait_ms(instance)))
+    }
+
+    fn waited_ms(&self, Instance { roster, .. }: &Instance, now: Now) -> Option<u64> {
+        let mut times = Vec::from_iter(roster.stations.iter().filter_map(|it| self.0.get(&it.key)));
+        times.sort_unstable();
+        Some(now.unix_ms_at(**times.get(roster.quorum().honest_alone() - 1)?))
+    }
+}
+
+/// How long a station waits before it says so.
+fn wait_ms(instance: &Instance) -> u64 {
+    instance.waited_ms().saturating_sub(instance.tick_ms())
 }

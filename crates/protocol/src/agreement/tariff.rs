@@ -1,8 +1,8 @@
-//! What it costs a station to keep a witness waiting (A2, A3).
+//! What it costs a station to keep a witness waiting (A2).
 //!
 //! Two liars that hold their reports back look just like two honest radios that stall, in any one epoch.
 //! But honest radios are seldom late. So each station has a balance, which a wait drains and which time
-//! fills. A short wait does little harm and costs next to nothing: the price rises with a power of the
+//! fills. A short wait does little harm and costs next to nothing: the price rises with the square of the
 //! wait, as the risk of a late epoch does. `journal/allowance-for-lateness.md` has the figures.
 
 /// A whole wait, and its price, in fixed point.
@@ -15,28 +15,23 @@ const FINE_EPOCHS: u64 = 4;
 /// How far a station's balance is below the most that it may save.
 pub type Spent = u32;
 
-/// The terms of one kind of wait.
+/// The terms of the wait.
 #[derive(Clone, Copy, Debug)]
 pub struct Tariff {
     /// A station can save the price of so many whole waits.
     pub saved: u64,
     /// It earns the price of one in so many epochs.
     pub epochs_to_earn: u64,
-    /// The price is the share of the whole wait, squared so many times.
-    pub squarings: u32,
 }
 
 impl Tariff {
     /// From Δ to the last call. Radios that stall three times as often as `field` ones can afford it.
-    pub const WAIT: Self = Self { saved: 6, epochs_to_earn: 38, squarings: 1 };
-    /// From the last call on. A stall of 2 s costs under an epoch's earnings.
-    pub const OVERTIME: Self = Self { saved: 2, epochs_to_earn: 720, squarings: 2 };
+    pub const WAIT: Self = Self { saved: 6, epochs_to_earn: 38 };
 
     /// For how long the station can pay. `None` if that is the whole wait.
     pub fn limit_ms(&self, spent: Spent, whole_ms: u64) -> Option<u64> {
         let balance = (self.saved * WHOLE).saturating_sub(spent.into());
-        let share = || (0..self.squarings).fold(balance, |it, _| (it * WHOLE).isqrt());
-        (balance < WHOLE).then(|| share() * whole_ms / WHOLE)
+        (balance < WHOLE).then(|| (balance * WHOLE).isqrt() * whole_ms / WHOLE)
     }
 
     /// Whether the station has no more than one epoch's earnings.
@@ -48,7 +43,7 @@ impl Tariff {
     pub fn charge(&self, spent: Spent, waited_ms: u64, whole_ms: u64) -> Spent {
         let has_run_out = self.limit_ms(spent, whole_ms).is_some_and(|it| waited_ms >= it);
         let share = waited_ms.min(whole_ms) * WHOLE / whole_ms.max(1);
-        let price = (0..self.squarings).fold(share, |it, _| it * it / WHOLE);
+        let price = share * share / WHOLE;
         let fine = FINE_EPOCHS * self.earned();
         let spent = u64::from(spent) + price + if has_run_out { fine } else { 0 };
         spent.min(self.saved * WHOLE + fine).try_into().unwrap_or(Spent::MAX)

@@ -249,12 +249,9 @@ impl Witness {
         for (epoch, open) in std::mem::replace(&mut self.open, still_open) {
             let Open { choosing, leftovers, .. } = open;
             let authors = choosing.gathering.reports().authors();
-            self.allowances.settle(
-                choosing.instance(),
-                authors,
-                choosing.viewers(),
-                &choosing.bill,
-            );
+            let (heard, is_signed) =
+                ((authors, choosing.viewers()), view.ledger.signed_mm(epoch).is_some());
+            self.allowances.settle(choosing.instance(), heard, &choosing.bill, is_signed);
             effects.extend(self.allowances.save(epoch).map(Effect::Act));
             effects.extend(self.review_the_left_out(view, &choosing));
             self.stations_heard = authors.len();

@@ -8,11 +8,12 @@ const LAST_CALL_MS: u64 = PERIOD_MS * 3 / 8;
 
 impl Rig {
     /// Closes the epoch, and begins it anew with the balances that are left.
-    fn settle(&mut self) {
+    fn settle(&mut self, epoch: Epoch, is_signed: bool) {
         let Self { choosing, mut allowances, awaited, .. } =
             std::mem::replace(self, Self::awaiting(0..0));
         let authors = choosing.gathering.reports().authors();
-        allowances.settle(&instance(), authors, Seats::all(4), &choosing.bill);
+        let instance = Instance { epoch, ..instance() };
+        allowances.settle(&instance, (authors, Seats::all(4)), &choosing.bill, is_signed);
         (self.allowances, self.awaited) = (allowances, awaited);
     }
 
@@ -20,20 +21,20 @@ impl Rig {
     fn with_late(&mut self, late: Range<Seat>, late_ms: u64) -> u64 {
         self.hear(reports((0..8).filter(|it| !late.contains(it))));
         let closing = self.run_to(late_ms).hear(reports(late)).run_to(PERIOD_MS).closing();
-        self.settle();
+        self.settle(EPOCH, true);
         closing.unwrap().0
     }
 
     /// An epoch in which the others' views have stations 0 to 4, which are `step_mm` apart. The rest come
     /// so late. Returns when the witness bid.
-    fn in_a_flood(&mut self, step_mm: i32, late_ms: u64) -> u64 {
+    fn in_a_flood(&mut self, step_mm: i32, late_ms: u64, is_signed: bool) -> u64 {
         let list = |seats: Range<Seat>| {
             Vec::from_iter(seats.map(|it| report_of(it, step_mm * i32::from(it))))
         };
         self.hear(list(0..5));
         (1..4).for_each(|seat| self.receive(seat, view(seat, list(0..5))).unwrap());
         let bid = self.run_to(late_ms).hear(list(5..8)).run_to(PERIOD_MS).own_bid(1);
-        self.settle();
+        self.settle(EPOCH, is_signed);
         bid.unwrap().0
     }
 }
@@ -111,19 +112,33 @@ fn a2_a_restart_does_not_fill_the_balances() {
 fn a3_a_level_in_doubt_is_held_back_for_stations_that_have_no_allowance_left() {
     let mut rig = Rig::awaiting(0..8);
     (0..9).for_each(|_| _ = rig.with_late(5..8, 2000));
-    assert!(rig.in_a_flood(10, 3000) < 2 * DELTA_MS);
-    assert_eq!(rig.in_a_flood(120, 3000), 3000);
+    assert!(rig.in_a_flood(10, 3000, true) < 2 * DELTA_MS);
+    assert_eq!(rig.in_a_flood(120, 3000, true), 3000);
 }
 
 #[test]
-fn a3_stations_get_two_whole_overtimes_and_soon_earn_enough_for_a_stall() {
-    let (mut rig, ends_ms) = (Rig::awaiting(0..8), instance().overtime_ends_ms() - TICK_MS);
-    let bids_ms = [(); 5].map(|()| rig.in_a_flood(120, PERIOD_MS - 1));
-    assert_eq!(bids_ms[..2], [ends_ms; 2]);
-    assert_eq!(bids_ms[3..], [LAST_CALL_MS; 2]);
-    (0..6).for_each(|_| _ = rig.with_late(0..0, 0));
-    let bid_ms = rig.in_a_flood(120, PERIOD_MS - 1);
-    assert!((LAST_CALL_MS + 2 * DELTA_MS..PERIOD_MS / 2).contains(&bid_ms), "{bid_ms}");
+fn a3_the_overtime_is_free_while_epochs_are_on_time() {
+    let mut rig = Rig::awaiting(0..8);
+    assert_eq!([(); 20].map(|()| rig.in_a_flood(120, 3000, true)), [3000; 20]);
+}
+
+#[test]
+fn a3_three_late_epochs_cost_a_station_the_overtime_for_an_hour() {
+    let mut rig = Rig::awaiting(0..8);
+    let bids_ms = [(); 5].map(|()| rig.in_a_flood(120, 3000, false));
+    assert_eq!(bids_ms, [3000, 3000, 3000, LAST_CALL_MS, LAST_CALL_MS]);
+    let bids_ms = [719, 720].map(|later| {
+        rig.hear(reports(0..8)).settle(EPOCH + later, true);
+        rig.in_a_flood(120, 3000, true)
+    });
+    assert_eq!(bids_ms, [LAST_CALL_MS, 3000]);
+}
+
+#[test]
+fn a3_a_late_epoch_does_not_count_against_a_station_that_made_the_last_call() {
+    let mut rig = Rig::awaiting(0..8);
+    (0..5).for_each(|_| _ = rig.in_a_flood(120, LAST_CALL_MS - 1, false));
+    assert_eq!(rig.in_a_flood(120, 3000, true), 3000);
 }
 
 #[test]
