@@ -25,6 +25,8 @@ const SETTLING_REVIEWS: u32 = 6;
 /// A review adds this part, and twice as much after each [`PROBING_REVIEWS`] beyond the last limit.
 const GROWTH: f64 = 0.02;
 const PROBING_REVIEWS: u32 = 3;
+/// A witness whose CPU has been enough for every reach gets so many reviews to work off a backlog.
+const CATCHING_UP_REVIEWS: u32 = 8;
 /// Waking every reach at once strains a witness for about so many reviews.
 const WAKING_REVIEWS: u32 = 4;
 /// If a link or a disk strains the least places for so many reviews, the load is not the cause, and it lets the delay be
@@ -104,7 +106,7 @@ impl Places {
         } else if limit.has_gone(load) {
             limit.places = f64::MAX;
         } else if load.pressure < CALM && load.busy < BUSY {
-            limit.grow(self.cost);
+            limit.grow(load);
         }
         if limit.places >= reaches as f64 {
             (self.limit, self.patient_reviews) = (None, WAKING_REVIEWS);
@@ -138,7 +140,12 @@ impl Places {
         let has_lasted = self.strained_reviews >= 2 && self.patient_reviews == 0;
         let dire = if self.patient_reviews == 0 { DIRE } else { 4.0 * DIRE };
         let is_dire = load.short_of == Means::Cpu && load.pressure > dire;
-        if (is_dire || has_lasted && load.late > LATE) && is_its_own && reaches > FEW_REACHES {
+        // After a pause, a witness with room for every reach is only catching up.
+        let has_room = self.cost.is_some_and(|it| it * (reaches as f64) < USED * load.cores);
+        let is_catching_up =
+            load.short_of == Means::Cpu && has_room && self.strained_reviews < CATCHING_UP_REVIEWS;
+        let is_harmful = is_dire || has_lasted && load.late > LATE;
+        if is_harmful && is_its_own && !is_catching_up && reaches > FEW_REACHES {
             self.strained_reviews = 0;
             if let Some((limit, _)) = self.on_trial.take().filter(|_| load.short_of != Means::Cpu) {
                 self.proved = Some(limit.places);
@@ -210,22 +217,26 @@ impl Limit {
         self.places = (self.places * kept).max(least).max(LEAST_PLACES);
     }
 
-    /// Whether the same places suddenly take far less of the threads' time, as when the machine gets its cores back.
+    /// Whether the machine has its cores back: it gets far more CPU, or the same places take far less time.
     fn has_gone(&mut self, load: Load) -> bool {
         (self.pressure, self.has_just_cut, self.settling_reviews) = (load.pressure, false, 0);
         self.busy.rotate_right(1);
         self.busy[0] = Some(load.busy);
         let before = self.busy[2..].iter().map(|it| it.unwrap_or(0.0)).fold(f64::MAX, f64::min);
-        self.short_of == Means::Cpu && before > LOADED / 4.0 && load.busy < 0.5 * before
+        let gets_more = self.supply.is_some_and(|it| load.cores > 1.5 * it);
+        let is_idler = before > LOADED / 4.0 && load.busy < 0.5 * before;
+        self.short_of == Means::Cpu && (gets_more || is_idler)
     }
 
     /// It returns quickly to what it knows to fit, and probes beyond that, since a link or a disk gives no sign
     /// until it is full.
-    fn grow(&mut self, cost: Option<f64>) {
-        let fitting = self.fitting(cost);
-        self.probes += u32::from(self.places > fitting.unwrap_or(self.too_many));
-        let is_far_below = self.places < fitting.map_or(0.8 * self.too_many, |it| 0.93 * it);
-        let doublings = if is_far_below { 2 } else { self.probes / PROBING_REVIEWS };
-        self.places *= 1.0 + GROWTH * f64::from(1 << doublings.min(4));
+    fn grow(&mut self, load: Load) {
+        let supply = self.supply.filter(|_| self.short_of == Means::Cpu);
+        let room = supply.map_or(self.too_many / self.places, |it| USED * it / load.cores);
+        self.probes += u32::from(room < 1.0);
+        let doublings = if room > 1.25 { 2 } else { self.probes / PROBING_REVIEWS };
+        let probing = 1.0 + GROWTH * f64::from(1 << doublings.min(4));
+        // New places show in the load only two or three reviews later.
+        self.places *= supply.map_or(probing, |_| room.powf(0.4).clamp(probing, 2.0));
     }
 }

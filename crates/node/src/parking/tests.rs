@@ -159,3 +159,34 @@ fn l3_every_reach_is_served_once_a_stall_has_ended_though_a_harmless_delay_stays
         }
     }
 }
+
+const AT_EASE: Load =
+    Load { pressure: 0.1, short_of: Means::Cpu, busy: 0.5, cores: 0.5, late: 0.0 };
+
+#[test]
+fn l3_a_witness_with_room_parks_nothing_for_a_backlog_unless_that_lasts() {
+    let mut places = Places::default();
+    places.review(AT_EASE, 100, 0.0);
+    let behind = Load { pressure: 9.0, busy: 1.0, cores: 1.0, late: 1.0, ..AT_EASE };
+    let first = (0..20).position(|_| {
+        places.review(behind, 100, 0.0);
+        places.limit().is_some()
+    });
+    assert!(matches!(first, Some(4..10)), "{first:?}");
+}
+
+/// It gets 0.2 of a core, of which the parked reaches take 0.04, so it has room for 32.
+#[test]
+fn l3_places_that_were_cut_to_empty_a_queue_soon_fill_the_cpu_again() {
+    let mut places = Places::default();
+    places.review(AT_EASE, 100, 0.0);
+    let behind = Load { pressure: 20.0, busy: 1.0, cores: 0.2, late: 1.0, ..AT_EASE };
+    (0..9).for_each(|_| places.review(behind, 100, 0.0));
+    let served = |places: &Places| places.limit().unwrap().0;
+    assert!(served(&places) < 10.0);
+    for _ in 0..10 {
+        let cores = 0.04 + 0.005 * served(&places);
+        places.review(Load { cores, ..AT_EASE }, 100, 0.0);
+    }
+    assert!((25.0..32.0).contains(&served(&places)), "{}", served(&places));
+}
