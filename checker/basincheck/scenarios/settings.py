@@ -14,8 +14,9 @@ def each_in_turn(stage: Stage) -> None:
     """So many stations are dead that the timers and the tolerance rule come into play."""
     stage.faults.kill(stage.honest()[-stage.quorum.max_faulty :])
     signer = _change_authority(stage)
-    _change_delta(stage, signer)
+    stage.basin.command("set", f"--delta-ms={LONGER_DELTA_MS}", signer)
     _change_address(stage, signer)
+    _time_the_new_delta(stage)
     stage.expect_all_signed()
     _change_tolerance(stage, signer)
 
@@ -33,9 +34,10 @@ def _change_authority(stage: Stage) -> str:
     raise Failed("the old key of the authority still signs")
 
 
-def _change_delta(stage: Stage, signer: str) -> None:
-    """Without 29 reports, a station waits Δ before its echo, and Δ more before its vote."""
-    stage.basin.command("set", f"--delta-ms={LONGER_DELTA_MS}", signer)
+def _time_the_new_delta(stage: Stage) -> None:
+    """Without 29 reports the witnesses wait Δ, and beside a dead witness the stations wait Δ more."""
+    # The witness that has died is then no longer awaited.
+    stage.hold(2, expect=SIGNED)
     signing_ms = stage.time_signing_ms()
     require(signing_ms >= 2 * LONGER_DELTA_MS, f"signed after {signing_ms:.0f} ms, by the old Δ")
 

@@ -40,12 +40,13 @@ fn a_reach_that_feeds_a_dam_is_served_and_the_others_sign_in_turn_and_say_why() 
 
     let latest = |reach: &str| rig.get_json("relay1", &format!("/v1/reaches/{reach}/latest"));
     let parked = eventually("the dam's reading", || latest("r03").as_ref().map(epoch_of));
+    // An earlier turn could follow straight on the epochs before the parking.
     let turn = eventually("a turn", || {
         latest("r01")
             .filter(|it| it["level_mm"] == 1000)
             .as_ref()
             .map(epoch_of)
-            .filter(|it| *it > parked + 1)
+            .filter(|it| *it > parked + 4)
     });
     eventually("the parked epochs' outcome", || {
         rig.get_json("relay1", &format!("/v1/reaches/r01/epochs/{}", turn - 4))
