@@ -47,7 +47,7 @@ The table has the late epochs of one flood, at the liars' best aim.
 | **Only for stations that could move the level by 100 mm,** which takes about seven on an even slope. Where the honest gauges have a gap, one is enough, and the first row holds | 0.96 | 5.9 | 6.1 |
 | Also paid for, on an even slope (`b41ab38d`) | 0.36 | 0.37 | 0.61 |
 | The same with a gap | 0.96 | 2.9 | 3.9 |
-| Paid for only in late epochs, on an even slope | 0.95 | 4.9 | 14 |
+| Paid for only in late epochs, on an even slope (`5208594b`) | 0.95 | 4.9 | 14 |
 | The same with a gap | 0.96 | 9.9 | 30 |
 | A free overtime that ends at 2,375 ms | 0.01 | 0.04 | 0.30 |
 
