@@ -23,3 +23,24 @@ One witness's notices put no echo off. A turn's first echo may now wait until Δ
 - **Probes.** A station erases a nonce when it signs, whatever a coordinator sends. A liar can void an answered probe by renewing its nonce, but only until probes end, 16Δ before the deadline.
 - **The check for a copied machine** lies between each event and its actions in the one loop that sends messages.
 - **The oaths** add no false `missed` in the model. But two liars and one seen loss of five deny a reading with or without them, and so do one and one while five shrink to four. The guarantees' table allowed for that, and their prose did not.
+
+## On real processes
+
+`promises/` judged six records of `d77954b8`, which is before the mends. Each had two or three reaches of seven stations with three liars, `max_served_reaches` on the honest witnesses, partitions and restarts.
+None had a second reading, a denied reading, or readings out of order. The scenes are not in the repository, because that judge does not know of parking, and counts each parked epoch as late and as lacking a bracket.
+
+| Lying witnesses | Swap of a witness | Epochs | Signed | At the end |
+|---|---|--:|--:|---|
+| Two, `equivocate`, in two records | Ordered after a partition, and not enacted | 1,828 | 250 | Every reach had stopped on an unclosed epoch, and stayed so after the parking ended |
+| Two, `worst` | Tried | 392 | 203 | Signing |
+| Two, `equivocate` or `stall-signing` | Done, before the parking | 226 | 111 | Signing |
+| One, `equivocate` | None | 174 | 97 | Signing |
+
+Two liars may stop a reach, and these hide their precommits, which is the likely cause in the first row. We did not trace it. The last row is its control.
+While partitions left two honest stations beside the three liars, 41 readings of the first row were out of range, by about the tolerance, as the guarantees allow.
+
+## Safeguards and tests
+
+Eighteen safeguards of these changes and mends were each taken out, and each time its test failed.
+The tests that the changes replaced are as strict as before, with two exceptions that change what is demanded. A reading whose holders are all away may be `unknown`, and an epoch that was open at a recovery must stay undecided.
+Both are still known issues, and now have no test that is expected to fail.
