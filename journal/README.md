@@ -33,6 +33,7 @@ Read these first, since they replace many of the older rules below. [what-is-lef
 | [gauges-are-checked-once](gauges-are-checked-once.md) | A gauge's byte order, and its life across restarts |
 | [oaths-free-a-lock](oaths-free-a-lock.md) | A blackout's first epoch is missed though one witness had locked it |
 | [allowance-for-lateness](allowance-for-lateness.md) | Stations pay for the waits that they cause |
+| [range-after-the-allowance](range-after-the-allowance.md) | Two ways in which the allowance had weakened the range |
 | [unanimous-permits](unanimous-permits.md) | Stations need not wait on a permit from every witness |
 | [suspects-first](suspects-first.md) | Coordinators call suspected spoilers before the other signers |
 | [leaving-a-view-out](leaving-a-view-out.md) | A lying witness cannot force a second turn of bids for good |

@@ -59,6 +59,14 @@ The last release signed all ten levels in range. With the paid overtime, the six
 To pay only for late epochs mends that scene. But liars then aim at a cheaper overtime, and get more late epochs on an even slope. And a radio that takes over 3.75 s loses the overtime after two late epochs, where it had three.
 So the count of late epochs is back. It no longer counts a wait in vain three times, since a liar could report at the last moment instead.
 
+That gives up what the paid overtime had gained. These are the simulator's late epochs, from the same seeds:
+
+| Scene | Paid (`84bdcbc3`) | Free |
+|---|--:|--:|
+| An even slope, the first minute of 80 floods | 19 of 960 | 91 of 960 |
+| The same, the first hour of four | 0 of 2,880 | 12 of 2,880 |
+| A gap, and liars that take turns, the first hour of four | 9 of 2,880 | 83 of 2,880 |
+
 **The target of 99.5% is missed, and no rule for the wait can meet it with this range.** Liars that are late beside honest gauges which differ look just like honest radios that are late beside lies.
 Both send the same reports at the same times, so it does not help to look afterwards at whether the late reports mattered. A gain must come from signing faster after an overtime.
 
