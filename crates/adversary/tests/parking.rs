@@ -169,3 +169,15 @@ fn l3_a_flood_shows_in_readings_in_brackets_and_in_a_parked_reach_but_liars_can_
         assert!(is_in_flood(&mut world), "{scene}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the flood is not seen")]
+fn known_issue_a_flood_is_seen_though_the_parked_stations_have_restarted() {
+    let (mut world, witnesses) = calm_world();
+    park(&mut world, &witnesses);
+    set_gauges(&mut world, 0..7, 4000);
+    (0..7).for_each(|id| world.restart(id));
+    world.run_epochs(6);
+    assert!(world.outlook(0).is_parked);
+    assert!(world.outlook(witnesses[0]).is_in_flood, "the flood is not seen");
+}

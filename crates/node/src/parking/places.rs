@@ -59,6 +59,8 @@ pub struct Places {
     cost: Option<f64>,
     /// In a row.
     strained_reviews: u32,
+    /// The same, of those in which a link or a disk was the strain.
+    vain_reviews: u32,
     /// It parks nothing for so many more.
     patient_reviews: u32,
     /// The limit that it has lifted on trial, and the reviews that are left of that.
@@ -108,12 +110,11 @@ impl Places {
         } else if load.pressure < CALM && load.busy < BUSY {
             limit.grow(load);
         }
+        let is_vain = load.short_of != Means::Cpu && load.pressure > 1.0;
+        self.vain_reviews = if is_vain { self.vain_reviews + 1 } else { 0 };
         if limit.places >= reaches as f64 {
             (self.limit, self.patient_reviews) = (None, WAKING_REVIEWS);
-        } else if limit.places <= LEAST_PLACES
-            && load.short_of != Means::Cpu
-            && self.strained_reviews >= VAIN_REVIEWS
-        {
+        } else if limit.places <= LEAST_PLACES && self.vain_reviews >= VAIN_REVIEWS {
             (self.limit, self.patient_reviews) = (None, 10 * VAIN_REVIEWS);
         }
     }
@@ -146,7 +147,7 @@ impl Places {
             load.short_of == Means::Cpu && has_room && self.strained_reviews < CATCHING_UP_REVIEWS;
         let is_harmful = is_dire || has_lasted && load.late > LATE;
         if is_harmful && is_its_own && !is_catching_up && reaches > FEW_REACHES {
-            self.strained_reviews = 0;
+            (self.strained_reviews, self.vain_reviews) = (0, 0);
             if let Some((limit, _)) = self.on_trial.take().filter(|_| load.short_of != Means::Cpu) {
                 self.proved = Some(limit.places);
                 self.limit = Some(Limit { settling_reviews: SETTLING_REVIEWS, ..limit });
@@ -182,7 +183,7 @@ impl Limit {
     fn cut(&mut self, load: Load, cost: Option<f64>, precious: f64) {
         let Load { pressure, short_of, late, .. } = load;
         // Witnesses that run short of CPU together slow each other's acknowledgements.
-        let is_the_peers = short_of == Means::Link && self.supply.is_some() && pressure < DIRE;
+        let is_the_peers = short_of == Means::Link && self.supply.is_some();
         self.short_of = if is_the_peers { Means::Cpu } else { short_of };
         (self.probes, self.busy) = (0, [None; _]);
         // Threads that are far behind use all the CPU that there is, which measures it.

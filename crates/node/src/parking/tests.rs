@@ -190,3 +190,29 @@ fn l3_places_that_were_cut_to_empty_a_queue_soon_fill_the_cpu_again() {
     }
     assert!((25.0..32.0).contains(&served(&places)), "{}", served(&places));
 }
+
+/// The queue is mostly of reaches that are parked by then, so further cuts hardly shorten it.
+#[test]
+#[should_panic(expected = "most of the capacity is unused")]
+fn known_issue_a_backlog_leaves_four_fifths_of_the_places_that_fit() {
+    let mut places = Places::default();
+    places.review(AT_EASE, 100, 0.0);
+    let behind = Load { pressure: 20.0, busy: 1.0, cores: 0.25, late: 1.0, ..AT_EASE };
+    (0..9).for_each(|_| places.review(behind, 100, 0.0));
+    let served = places.limit().unwrap().0;
+    assert!(served <= 50.0);
+    assert!(served >= 40.0, "most of the capacity is unused");
+}
+
+#[test]
+fn l3_peers_that_are_still_behind_do_not_end_the_parking_of_a_witness_that_lacks_cpu() {
+    let mut places = Places::default();
+    places.review(AT_EASE, 100, 0.0);
+    let behind = Load { pressure: 20.0, busy: 1.0, cores: 0.1, late: 1.0, ..AT_EASE };
+    (0..14).for_each(|_| places.review(behind, 100, 0.0));
+    let waiting = Load { pressure: 5.0, short_of: Means::Link, busy: 0.05, cores: 0.03, late: 1.0 };
+    for load in [waiting, waiting, Load { busy: 0.05, cores: 0.03, ..AT_EASE }] {
+        places.review(load, 100, 0.0);
+        assert!(matches!(places.limit(), Some((_, Means::Cpu))));
+    }
+}
