@@ -5,7 +5,7 @@
 Witnesses with two thirds of the CPU that they needed soon signed nothing on time. They shed single epochs, and a shed epoch cost 89% of a signed one, since its reports, positions and the consensus on `missed` all still came.
 The target was 80% of the capacity at twice and at ten times the load, with floods served first, and every reach on time within two epochs of the overload's end.
 
-**The target is not met.** The collapse is gone in the runs at twice the load, but the last gave 29% of the capacity, and did not recover in six epochs. [Sizing](../docs/sizing.md#an-overloaded-witness) has that run.
+**The target is not met.** The collapse is gone, but witnesses settle at 76% of their capacity at twice the load, and at about 40% at five times. [Sizing](../docs/sizing.md#an-overloaded-witness) has those runs, and [the tests](testing-parking.md) what they changed.
 
 ## The choices
 
@@ -32,7 +32,6 @@ Each row is one run on unoptimised programs, with 32 or 40 reaches, five witness
 
 ## What is open
 
-- The cost of a place is an average that may still hold the foundings, which would explain the deep first cut.
-- Witnesses that are short of CPU slow each other's acknowledgements, which looks like a full link. The end of the overload is then not noticed.
+- The first cut is right, but the backlog outlasts it, and further cuts then go far too deep.
 - Waking a reach was not profiled. In a turn the stations exchange the time, fetch the gap and send their kept reports.
 - The model in `node/src/parking/tests.rs` reaches 80%, but has no cost for waking and no lag. It is no evidence for real witnesses.
