@@ -57,7 +57,7 @@ On real processes, three honest stations were paused for 3.5 s at every tick, be
 The last release signed all ten levels in range. With the paid overtime, the sixth and all later ones were 450 mm out.
 
 To pay only for late epochs mends that scene. But liars then aim at a cheaper overtime, and get more late epochs on an even slope. And a radio that takes over 3.75 s loses the overtime after two late epochs, where it had three.
-So the count of late epochs is back. It no longer counts a wait in vain three times, since a liar could report at the last moment instead.
+So the count of late epochs is back. As before, one is enough if the wait was in vain. We first left that out (`5857c1b2`), since a liar can report at the last moment instead. But a partition then held three epochs until the overtime's end, and not one.
 
 That gives up what the paid overtime had gained. These are the simulator's late epochs, from the same seeds:
 

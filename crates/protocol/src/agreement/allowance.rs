@@ -7,8 +7,8 @@
 //! report was missing, counted from when the reports proved it to be late.
 //!
 //! **Why the overtime is free.** It is all that stops a large lie, and honest radios can be slow for hours.
-//! So a station loses it only for making epochs late. That takes three, since liars can make the first ones
-//! late by spoiling the signing, until the coordinators have found them out (S7).
+//! So a station loses it only for making epochs late. If its report came that takes three, since liars
+//! can make the first ones late by spoiling the signing, until the coordinators have found them out (S7).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -103,9 +103,16 @@ impl Allowances {
             return;
         }
         for (seat, key) in keys(&roster.stations).filter(|_| !is_signed) {
-            if bill.overtime.waited_ms.contains_key(&seat) && self.has_overtime(key) {
+            if let Some(waited_ms) = bill.overtime.waited_ms.get(&seat)
+                && self.has_overtime(key)
+            {
+                let was_in_vain =
+                    instance.last_call_ms() + waited_ms >= instance.overtime_ends_ms();
                 let (last, count) = self.late_epochs.entry(*key).or_default();
                 (*last, *count) = (instance.epoch, *count + 1);
+                if was_in_vain {
+                    *count = LATE_EPOCHS_TO_FORFEIT;
+                }
             }
         }
         self.late_epochs.retain(|_, (last, _)| instance.epoch.abs_diff(*last) < FORFEIT_EPOCHS);

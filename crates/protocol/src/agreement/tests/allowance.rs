@@ -135,6 +135,15 @@ fn a3_three_late_epochs_cost_a_station_the_overtime_for_an_hour() {
 }
 
 #[test]
+fn a3_one_late_epoch_costs_the_overtime_if_the_wait_was_in_vain() {
+    let mut rig = Rig::awaiting(0..8);
+    rig.in_a_flood(120, PERIOD_MS - 1, true);
+    assert_eq!(rig.in_a_flood(120, 3000, true), 3000);
+    rig.in_a_flood(120, PERIOD_MS - 1, false);
+    assert_eq!(rig.in_a_flood(120, 3000, true), LAST_CALL_MS);
+}
+
+#[test]
 fn a3_a_late_epoch_does_not_count_against_a_station_that_made_the_last_call() {
     let mut rig = Rig::awaiting(0..8);
     (0..5).for_each(|_| _ = rig.in_a_flood(120, LAST_CALL_MS - 1, false));
