@@ -61,11 +61,13 @@ So the count of late epochs is back. As before, one is enough if the wait was in
 
 That gives up what the paid overtime had gained. These are the simulator's late epochs, from the same seeds:
 
-| Scene | Paid (`84bdcbc3`) | Free |
-|---|--:|--:|
-| An even slope, the first minute of 80 floods | 19 of 960 | 91 of 960 |
-| The same, the first hour of four | 0 of 2,880 | 12 of 2,880 |
-| A gap, and liars that take turns, the first hour of four | 9 of 2,880 | 83 of 2,880 |
+| Scene | Paid (`84bdcbc3`) | Free | Free, if a wait in vain counts as one (`5857c1b2`) |
+|---|--:|--:|--:|
+| An even slope, the first minute of 80 floods | 19 of 960 | 58 of 960 | 91 of 960 |
+| The same, the first hour of four | 0 of 2,880 | 4 of 2,880 | 12 of 2,880 |
+| A gap, and liars that take turns, the first hour of four | 9 of 2,880 | 29 of 2,880 | 83 of 2,880 |
+
+The last column is about what liars would get by reporting just before the overtime ends.
 
 **The target of 99.5% is missed, and no rule for the wait can meet it with this range.** Liars that are late beside honest gauges which differ look just like honest radios that are late beside lies.
 Both send the same reports at the same times, so it does not help to look afterwards at whether the late reports mattered. A gain must come from signing faster after an overtime.
