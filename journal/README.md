@@ -39,6 +39,7 @@ Read these first, since they replace many of the older rules below. [what-is-lef
 | [leaving-a-view-out](leaving-a-view-out.md) | A lying witness cannot force a second turn of bids for good |
 | [many-stations-in-one-process](many-stations-in-one-process.md) | The load program, and what grew with the reaches |
 | [parking-whole-reaches](parking-whole-reaches.md) | An overloaded witness serves some reaches in full |
+| [attacking-the-votes](attacking-the-votes.md) | The unanimous permit, freed locks and parking, attacked together |
 | [testing-parking](testing-parking.md) | Parking without need, hidden floods, and the capacity under overload |
 | [a-faster-simulator](a-faster-simulator.md) | A simulator that does less arithmetic, and sends the same bytes |
 | [a-roster-endorsed-by-the-last](a-roster-endorsed-by-the-last.md) | A dam follows a roster that has no voucher yet |
