@@ -17,7 +17,9 @@ The basin had 12 reaches of three stations and five idle witnesses, at a period 
 There were three causes. Places came back by only 2 to 8% a review, dark reaches counted as late, and a review with too few samples read no delay, so a vain parking never ended.
 A stall cannot be told from a full disk while it lasts. So a witness tries all reaches once the served ones are on time. Repeated trials would cost a flood epochs each time, so after a failed one only a deep cut leads to another.
 
-The last row is a true overload, in which all three collapse. Parking does worse there than shedding did, and the cause was not found.
+That alone lost nothing in one run of the first two rows, and 24 and 66 readings in the next. So a commit of over a period now counts as a stall, and a link or a disk parks nothing until most epochs are late. Two more runs of each lost nothing.
+
+The last row, which was run before that change, is a true overload, in which all three collapse. Parking does worse there than shedding did, and the cause was not found.
 
 With 80 reaches, a pause of all witnesses for 1.3 periods parked half of the reaches, and the last came back six epochs later. A witness whose CPU has been enough now catches up first, and parked nothing in four runs.
 

@@ -16,6 +16,8 @@ const CALM: f64 = 0.5;
 const BUSY: f64 = 0.88;
 /// With this part of the epochs late, a delay does harm.
 const LATE: f64 = 0.1;
+/// A full link or disk makes most of them late, and one that is only slow a few.
+const MOSTLY_LATE: f64 = 0.5;
 /// Threads that are busier than this explain a delay.
 const LOADED: f64 = 0.7;
 /// The part of its measured supply of CPU that it means to use.
@@ -92,7 +94,7 @@ impl Places {
     /// A cut stops at the `precious` places, until it is clear that even those are too many.
     pub fn review(&mut self, mut load: Load, reaches: usize, precious: f64) {
         // Late epochs are dear, and can keep a witness busy and late with only short delays.
-        if self.limit.is_some() && load.late > 0.5 && load.busy > LOADED {
+        if self.limit.is_some() && load.late > MOSTLY_LATE && load.busy > LOADED {
             load.pressure = load.pressure.max(1.5);
         }
         self.patient_reviews = self.patient_reviews.saturating_sub(1);
@@ -145,7 +147,8 @@ impl Places {
         let has_room = self.cost.is_some_and(|it| it * (reaches as f64) < USED * load.cores);
         let is_catching_up =
             load.short_of == Means::Cpu && has_room && self.strained_reviews < CATCHING_UP_REVIEWS;
-        let is_harmful = is_dire || has_lasted && load.late > LATE;
+        let late = if load.short_of == Means::Cpu { LATE } else { MOSTLY_LATE };
+        let is_harmful = is_dire || has_lasted && load.late > late;
         if is_harmful && is_its_own && !is_catching_up && reaches > FEW_REACHES {
             (self.strained_reviews, self.vain_reviews) = (0, 0);
             if let Some((limit, _)) = self.on_trial.take().filter(|_| load.short_of != Means::Cpu) {

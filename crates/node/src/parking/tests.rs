@@ -132,6 +132,7 @@ fn l3_nothing_is_parked_for_late_epochs_alone_or_for_a_delay_that_does_no_harm_o
     assert!(!parks(Load { pressure: 0.9, ..strained }));
     assert!(!parks(Load { pressure: 3.0, late: 0.0, ..strained }));
     assert!(!parks(Load { busy: 0.3, ..strained }));
+    assert!(!parks(Load { short_of: Means::Disk, late: 0.4, ..strained }));
 }
 
 #[test]

@@ -35,9 +35,11 @@ impl Reach {
 
     pub(super) fn report_the_load(&mut self) {
         let is_dark = self.seat.is_some() && self.hears_too_few_stations();
+        // A longer commit shows a stall, which no parking shortens.
+        let disk = self.commits.last_took().filter(|it| *it < self.period());
         if let Some(seat) = self.seat.as_mut().filter(|_| self.archive.earliest_epoch().is_some()) {
             let link = self.links.with(|transport, now| transport.link_delay(now));
-            let delays = Delays { link, disk: self.commits.last_took() };
+            let delays = Delays { link, disk };
             seat.report(self.machine.outlook(), is_dark, delays, self.delta);
         }
     }
