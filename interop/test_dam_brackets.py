@@ -160,6 +160,8 @@ def test_dams_keep_their_datums_through_two_rosters_that_too_few_can_sign(
     key, residents = basin.key_pem(), basin.directory / "residents.toml"
     stages = "datums.NAVD88 = { stages_mm = [482600, 483200, 483900] }"
     residents.write_text(residents.read_text().replace('"r01"\n', f'"r01"\n{stages}\n', 1))
+    basin.kill("relay1")
+    basin.start("relay1")
     with ExitStack() as stack:
         old, new = start(stack)
         old.wait_until(quality=GOOD)
