@@ -40,6 +40,8 @@ Read these first, since they replace many of the older rules below. [what-is-lef
 | [many-stations-in-one-process](many-stations-in-one-process.md) | The load program, and what grew with the reaches |
 | [parking-whole-reaches](parking-whole-reaches.md) | An overloaded witness serves some reaches in full |
 | [attacking-the-votes](attacking-the-votes.md) | The unanimous permit, freed locks and parking, attacked together |
+| [a-calibration-voids-reports](a-calibration-voids-reports.md) | A dam and a station's record across a calibration that is learned late |
+| [testing-warnings-gauges-and-receipts](testing-warnings-gauges-and-receipts.md) | A hidden flood, a silenced trace and receipts for the future |
 | [testing-parking](testing-parking.md) | Parking without need, hidden floods, and the capacity under overload |
 | [a-faster-simulator](a-faster-simulator.md) | A simulator that does less arithmetic, and sends the same bytes |
 | [a-roster-endorsed-by-the-last](a-roster-endorsed-by-the-last.md) | A dam follows a roster that has no voucher yet |

@@ -54,7 +54,7 @@ A station that has restarted meanwhile still waits for a fourth, since only a qu
 
 Power cuts on real file systems and at each step of sending, 64 kbit/s radios, and liars that send all the late reports they may found no fault.
 A station that had missed a calibration did lose data. The witnesses' time is urgent and rosters are not, so it could sign its 12 oldest entries on the old scale, and the witnesses dropped them.
-It now signs only in its second epoch in touch. A roster that is held up for longer than a period can still cost those 12 entries.
+Signing only in its second epoch in touch narrowed that, and [a later change](a-calibration-voids-reports.md) ended it.
 
 ## A paused dam
 
