@@ -58,7 +58,7 @@ Blaming only an attempt's sole debtor gave 9.0 for the last, but two liars who s
 
 The search bears this out. Against plain S7 its worst schedule spoiled one epoch in 47, and made 188 of 320,000 late, where always spoiling made 98. Against the rules as they are, the worst made 95, the same as always spoiling.
 
-## Why not 99.99%
+## Why not 99.99% without the allowance
 
 Against `patient` it is 99.977%. I looked up the stalls of all 23 late epochs. In 22, one honest radio stalled twice running, and no choice of signers gets round a signer that is needed.
 Only an earlier proposal helps. In the model, a last call at 1,875 ms gives 2.8 late in 10,000, one at 1,500 gives 0.9, and one at 1,200 gives 0.3.
@@ -77,3 +77,27 @@ A lying witness delays the proposal by 400 ms, which doubles the rate, and puts 
 Three fifths of the simulator's time is curve arithmetic, much of it the same check at 34 nodes. The long runs used a private build whose libraries remembered checked points and signatures, and
 took the nonces and shares that they had made themselves as checked. Readings were still verified in full. It ran about three times as fast, and printed the same as the ordinary build
 in the two comparisons made, of 100 and 150 epochs. Simulated time does not depend on it.
+
+## Long runs with the allowance
+
+These runs compare `e08cd6e3`, which has the liars that take turns but none of the new rules, with `5bc5f4fe`, which has the allowance, the unanimous permit and the view that is left out.
+Both ran `scripts/fast-sim`'s build on 32 cores of an AMD EPYC, with the options of the rows in `scripts/bench-on-time`. Each ran three times, on consecutive seeds from 10000. No run was repeated or left out.
+The intervals are Poisson's at 95%, and take the epochs to be independent.
+
+| Row | Before: each run | In 100,000 | After: each run | In 100,000 |
+|---|--:|--:|--:|--:|
+| `worst`, late | 1, 0, 3 of 12,000 | 11 (3 to 28) | 0, 2, 4 of 68,000 | 2.9 (1.1 to 6.4) |
+| `dead-witness`, late | 1, 0, 2 of 12,000 | 8 (2 to 24) | 4, 4, 8 of 68,000 | 7.8 (4.5 to 12.7) |
+| `lying-witness`, late | 2, 2, 4 of 12,000 | 22 (10 to 44) | 4, 4, 9 of 68,000 | 8.3 (4.9 to 13.3) |
+| `sleepers-stalls`, out of range | 0, 1, 0 of 18,000 | 1.9 (0.05 to 10) | 0, 1, 0 of 18,000 | 1.9 (0.05 to 10) |
+| `flood-minute`, late | 118, 131, 118 of 1,440 | 8,500 | 24, 34, 36 of 1,440 | 2,200 |
+
+The intervals before and after overlap in each of the first three rows, and a dead witness shows no gain. These liars were chosen against the new rules, and force the wait only in every third epoch, so they understate what the old rules allowed.
+Among them the p50 fell from about 610 to 510 ms. Beside a lying witness the p99 fell from about 4,120 to 3,720 ms. Both readings out of range were 51 mm out, and every epoch of the floods had a level at the gate.
+
+**The flood's gain did not last.** It came from making stations pay for the overtime, which [weakened the range](range-after-the-allowance.md), and `5857c1b2` took that back. That commit also changed when stations begin to pay for a wait, and the other rows have not been run since.
+
+**The judge found one breach,** after the change, in `worst`: `seed 10058: Saved broken in epoch 360001009: node 20 lacks the reading 1000 ms after the deadline`. Its cause has not been found.
+The earlier commit did not run that seed, so the breach may or may not be new. `FIRST_SEED=10058 scripts/bench-on-time 1 '^worst$'` runs that reach.
+
+The 20,000 epochs of real processes that should confirm these figures have not been run.
