@@ -97,7 +97,8 @@ Among them the p50 fell from about 610 to 510 ms. Beside a lying witness the p99
 
 **The flood's gain did not last.** It came from making stations pay for the overtime, which [weakened the range](range-after-the-allowance.md), and `5857c1b2` took that back. That commit also changed when stations begin to pay for a wait, and the other rows have not been run since.
 
-**The judge found one breach,** after the change, in `worst`: `seed 10058: Saved broken in epoch 360001009: node 20 lacks the reading 1000 ms after the deadline`. Its cause has not been found.
-The earlier commit did not run that seed, so the breach may or may not be new. `FIRST_SEED=10058 scripts/bench-on-time 1 '^worst$'` runs that reach.
+**The judge found one breach,** after the change, in `worst`: `seed 10058: Saved broken in epoch 360001009: node 20 lacks the reading 1000 ms after the deadline`.
+A trace shows the cause. The coordinator's one message with the reading was lost. The station would have fetched it at the next tick, but its radio stalled from then until 990 ms, and it recorded the reading at 1,064 ms.
+By the guarantees a station that stalls is out. The judge asks Saved of every station that counts for On time, which includes stalled ones, so here it demands more than is promised. It was left as it is, and that row still exits with status 1. `FIRST_SEED=10058 scripts/bench-on-time 1 '^worst$'` runs that reach.
 
 The 20,000 epochs of real processes that should confirm these figures have not been run.

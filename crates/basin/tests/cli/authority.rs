@@ -106,7 +106,7 @@ fn each_host_gets_its_own_secrets_only_and_the_commands_work_without_the_rest() 
     rig.write("hosts", "127.0.0.1\n127.0.0.2\n");
     rig.init_b(&format!("{SMALL} --hosts hosts"));
     succeeded(rig.shell("cp -a b/for-hosts/127.0.0.1 one; cp -a b/for-hosts/127.0.0.2 two"));
-    succeeded(rig.shell("rm -r b/for-hosts b/nodes/*/identity.key"));
+    succeeded(rig.shell("rm -r b/for-hosts b/nodes/*/identity.key b/nodes/*/pins/receipts.key"));
     let secrets = |dir: &str| {
         let found = succeeded(rig.shell(&format!("cd {dir}; grep -rl 'PRIVATE KEY' . | sort")));
         found.replace("./nodes/", "").replace("/identity.key", "")
