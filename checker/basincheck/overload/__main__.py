@@ -17,7 +17,7 @@ from ..client.http import get
 from ..client.survey import sweep
 from ..cluster import RELAY, STATION, WITNESS, Process
 from ..history import Fault, HistoryWriter, now_ms, read_history, sleep_until
-from ..judge import judge
+from ..judge import Rule, judge
 from ..reading import Reach, parse_json
 from ..rig import sandbox
 from ..rig.basin import Basin, RigError, exit_on_signals, kill_and_wait
@@ -162,6 +162,10 @@ def conclude(
     wrong = [it for it in verdict.breaches if not it.rule.is_about_time]
     for breach in wrong[:10]:
         print(f"WRONG: {breach.rule.value}: {breach.detail}")
+    late = [it for it in verdict.breaches if it.rule is Rule.ON_TIME]
+    for breach in late[:3]:
+        print(f"late: {breach.detail}")
+    print(f"{len(late)} of {verdict.checked[Rule.ON_TIME]} epochs that were owed were not on time")
     print(f"{sum(verdict.checked.values())} checks, {len(wrong)} wrong answers")
     return len(wrong)
 
