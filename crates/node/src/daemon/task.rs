@@ -142,7 +142,7 @@ impl<'a> ReachTask<'a> {
 
     fn build(&mut self, setup: Setup, disk: Disk) -> Result<Box<Driver>> {
         let (Running { plan, hooks, failed, .. }, links) = (self.node, self.links.clone());
-        let Served { rosters, ringer, archive, .. } = &self.served;
+        let Served { place, rosters, ringer, archive, .. } = &self.served;
         let (mail, gauge) = self.parts.take().context("the reach has failed before")?;
         lock(failed).remove(&archive.reach());
         self.retry_at = None;
@@ -151,7 +151,7 @@ impl<'a> ReachTask<'a> {
         }
         let setup = Setup { now: clock::now(), ..setup };
         let mut reach = Reach::new(&hooks.machine, setup, disk, gauge, links.clone(), ringer);
-        let seat = |parking| Seat::new(parking, archive.reach(), archive.schedule(), ringer);
+        let seat = |parking| Seat::new(parking, archive, *place, ringer);
         reach.seat = plan.parking.as_ref().map(seat);
         let confirmations =
             (plan.role == Role::Witness).then(|| Confirmations::open(&plan.dir_of(rosters)));

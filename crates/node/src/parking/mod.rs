@@ -23,7 +23,7 @@ use self::order::{Claim, Service};
 use self::places::{DIRE, Load, Places};
 pub use self::seat::{Delays, Seat};
 use crate::mail::Ringer;
-use crate::pool::Scheduler;
+use crate::pool::{Id, Scheduler};
 use crate::{WitnessConfig, clock, lock};
 
 /// Any machine has delays of this length, however small Δ is.
@@ -57,6 +57,7 @@ struct State {
 }
 
 struct Entry {
+    id: Id,
     is_in_flood: bool,
     ruling: Arc<Mutex<Ruling>>,
     ringer: Ringer,
@@ -94,8 +95,8 @@ impl Parking {
         self.review_at_ms.store(now_ms + step.as_millis() as u64 / 5, Relaxed);
         let passed = state.reviewed_at.map_or(step, |at| now - at);
         // Peers hang up on a witness that is four seconds behind, and dialling them again is dear.
-        let is_dire =
-            passed >= step / 3 && scheduler.mean_wait() > state.wait_limit().mul_f64(DIRE);
+        let is_dire = passed >= step / 3
+            && scheduler.count_waiting_since(now - state.wait_limit().mul_f64(DIRE)) > 0;
         if passed < step && !is_dire {
             return;
         }
@@ -117,6 +118,12 @@ impl Parking {
         let (places, short_of) =
             limits.min_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or((f64::MAX, Means::Places));
         let (served, rest) = order::assign(places, &mut reaches);
+        let claims = reaches.partition_point(|it| it.0 < Claim::None).min(served);
+        // Those that are not always served are in a turn, or have still to say that they are parked.
+        let ranked = [&reaches[..claims], &reaches[served..], &reaches[claims..served]];
+        let is_behind = scheduler.count_waiting_since(now - state.period / 4) > 0;
+        let favoured = if is_behind { reaches.len() } else { claims };
+        scheduler.rank(ranked.into_iter().flatten().map(|it| state.reaches[&it.1].id), favoured);
         debug!(?load, places, served, ?rest, "reviewed the load");
         state.tell_the_operator((served < reaches.len()).then_some(short_of));
         for (at, (_, reach)) in reaches.iter().enumerate() {

@@ -3,6 +3,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use basin_archive::Archive;
 use basin_protocol::machine::Outlook;
 use basin_reading::warning::Means;
 use basin_reading::{Epoch, ReachId, Schedule};
@@ -11,6 +12,7 @@ use super::order::Service;
 use super::{Entry, Parking, Ruling, Sample};
 use crate::lock;
 use crate::mail::Ringer;
+use crate::pool::Id;
 
 /// A parked reach looks so many epochs ahead for its turn. It then has a turn on a thread anyway.
 const LOOK_AHEAD_EPOCHS: u64 = 12;
@@ -28,6 +30,7 @@ pub struct Seat {
     parking: Arc<Parking>,
     reach: ReachId,
     schedule: Schedule,
+    id: Id,
     ringer: Ringer,
     ruling: Arc<Mutex<Ruling>>,
     /// As the witness was last told.
@@ -40,12 +43,8 @@ pub struct Seat {
 }
 
 impl Seat {
-    pub fn new(
-        parking: &Arc<Parking>,
-        reach: ReachId,
-        schedule: Schedule,
-        ringer: &Ringer,
-    ) -> Self {
+    pub fn new(parking: &Arc<Parking>, archive: &Archive, id: Id, ringer: &Ringer) -> Self {
+        let (reach, schedule) = (archive.reach(), archive.schedule());
         let (parking, ringer) = (Arc::clone(parking), ringer.clone());
         let ruling = Arc::new(Mutex::new((Service::Always, Means::Places)));
         let (is_in_flood, parked, parked_epochs, has_woken) = Default::default();
@@ -53,6 +52,7 @@ impl Seat {
             parking,
             reach,
             schedule,
+            id,
             ringer,
             ruling,
             is_in_flood,
@@ -60,10 +60,6 @@ impl Seat {
             parked_epochs,
             has_woken,
         }
-    }
-
-    pub fn is_in_flood(&self) -> bool {
-        self.is_in_flood
     }
 
     pub fn parked_for(&self) -> Option<Means> {
@@ -81,7 +77,8 @@ impl Seat {
         let (ruling, ringer) = (Arc::clone(&self.ruling), self.ringer.clone());
         let mut state = lock(&self.parking.state);
         (state.period, state.delta) = (Duration::from_millis(self.schedule.period_ms), delta);
-        state.reaches.insert(self.reach, Entry { is_in_flood: self.is_in_flood, ruling, ringer });
+        let entry = Entry { id: self.id, is_in_flood: self.is_in_flood, ruling, ringer };
+        state.reaches.insert(self.reach, entry);
         if self.parked.is_none() {
             // The epoch before a waking was parked, and a dark reach is late at any load.
             let is_excused = std::mem::take(&mut self.has_woken) || is_dark;

@@ -116,14 +116,19 @@ impl Scheduler {
         lock(&self.state).is_ending
     }
 
+    /// The order in which these reaches get a thread. It holds for the `favoured` first ones, and the rest are equal.
+    pub fn rank(&self, ranked: impl Iterator<Item = Id>, favoured: usize) {
+        lock(&self.state).queue.rank(ranked, favoured);
+    }
+
+    /// How many served reaches have waited for a thread since then.
+    pub fn count_waiting_since(&self, since: Instant) -> usize {
+        lock(&self.state).queue.waiting_since(since).count()
+    }
+
     /// Since the last call.
     pub fn take_usage(&self) -> Usage {
         std::mem::take(&mut lock(&self.state).queue.usage)
-    }
-
-    /// The mean wait for a thread, since [`Scheduler::take_usage`].
-    pub fn mean_wait(&self) -> Duration {
-        lock(&self.state).queue.usage.mean_wait()
     }
 
     pub fn metrics(&self) -> [Sample; 2] {

@@ -1,7 +1,8 @@
 //! Which reach gets the next free thread (L1). It owns no clock, so its tests need no real time.
 //!
-//! The epochs of reaches in flood go first, then those of the others, and bulk work last. So a flood is served
-//! even in the few seconds that an overloaded witness needs to park the reaches for which it has no room.
+//! The epochs of reaches in flood go first, then those of the others, oldest first, and bulk work last. Once the
+//! threads are behind, all epochs go by their reaches' **ranks**, which are the same at every witness. So an
+//! overload makes only the last reaches late, even in the seconds before those are parked.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -35,7 +36,6 @@ pub struct Needs {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
-    InFlood,
     Served,
     /// It gets only time that no served reach needs, and has no share.
     Parked,
@@ -68,6 +68,8 @@ impl Usage {
 
 struct Entry {
     needs: Needs,
+    /// The least goes first.
+    rank: usize,
     /// It is in no set meanwhile.
     is_running: bool,
     /// When something first came for it during its turn.
@@ -105,9 +107,9 @@ pub struct Queue {
     entries: Vec<Entry>,
     urgent: Line,
     bulk: Line,
-    /// Those of `urgent.solvent` that are in flood.
-    floods: BTreeSet<(Instant, Id)>,
     parked: u32,
+    /// So many ranks count. The other reaches go oldest first, which makes the fewest late while there is room.
+    favoured: usize,
     pub usage: Usage,
     /// From when bulk work may go ahead again.
     bulk_ahead_at: Instant,
@@ -115,8 +117,8 @@ pub struct Queue {
 
 impl Queue {
     pub fn new(threads: u32, now: Instant) -> Self {
-        let (entries, urgent, bulk, floods, parked, usage) = Default::default();
-        Self { threads, entries, urgent, bulk, floods, parked, usage, bulk_ahead_at: now }
+        let (entries, urgent, bulk, parked, favoured, usage) = Default::default();
+        Self { threads, entries, urgent, bulk, parked, favoured, usage, bulk_ahead_at: now }
     }
 
     /// A new reach, which gets no turn before [`Queue::put_back`].
@@ -130,6 +132,7 @@ impl Queue {
                 standing: Standing::Served,
                 founding: None,
             },
+            rank: 0,
             is_running: true,
             rung_at: None,
             solvent_at,
@@ -148,6 +151,17 @@ impl Queue {
             self.entries[id].needs.urgent_at = now;
             self.set_waiting(id, true);
         }
+    }
+
+    /// Puts these reaches in this order.
+    pub fn rank(&mut self, ranked: impl Iterator<Item = Id>, favoured: usize) {
+        self.favoured = favoured;
+        ranked.enumerate().for_each(|(rank, id)| self.entries[id].rank = rank);
+    }
+
+    /// The served reaches that are within their shares, and have waited for a thread since then.
+    pub fn waiting_since(&self, since: Instant) -> impl Iterator<Item = Id> {
+        self.urgent.solvent.range(..=(since, Id::MAX)).map(|(_, id)| *id)
     }
 
     /// From when [`Queue::take`] will give a turn.
@@ -174,10 +188,11 @@ impl Queue {
     /// those gets only time that no other needs for an epoch.
     fn choose(&self, now: Instant) -> Option<(Id, bool, bool)> {
         let bulk_ahead = first_due(&self.bulk.solvent, now).filter(|_| self.bulk_ahead_at <= now);
+        let next =
+            self.waiting_since(now).min_by_key(|id| self.entries[*id].rank.min(self.favoured));
         let candidates = [
             (bulk_ahead, true, true),
-            (first_due(&self.floods, now), false, true),
-            (first_due(&self.urgent.solvent, now), false, true),
+            (next, false, true),
             (first_due(&self.urgent.all, now), false, false),
         ];
         let first = candidates.into_iter().find_map(|(id, bulk, ahead)| Some((id?, bulk, ahead)));
@@ -233,9 +248,6 @@ impl Queue {
                 set_member(&mut self.urgent.all, (urgent_at, id), is_waiting)
             }
             None => self.urgent.set(id, urgent_at, entry.solvent_at, is_waiting),
-        }
-        if standing == Standing::InFlood {
-            set_member(&mut self.floods, (urgent_at.max(entry.solvent_at), id), is_waiting);
         }
         if let Some(at) = bulk_at {
             self.bulk.set(id, at, entry.bulk_solvent_at, is_waiting);

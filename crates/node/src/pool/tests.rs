@@ -46,8 +46,6 @@ struct Model {
     /// These reaches never run out of urgent work, or of bulk work.
     flooded: Range<Id>,
     resharing: Range<Id>,
-    /// These rivers are in flood.
-    rising: Range<Id>,
     bulk_turns: Vec<u64>,
     /// When a message reaches the witnesses, and its reach.
     arrivals: BTreeSet<(u64, Id)>,
@@ -56,6 +54,11 @@ struct Model {
 
 fn tick_ms(id: Id, epoch: u64) -> u64 {
     epoch * PERIOD_MS + id as u64 * PERIOD_MS / REACHES as u64
+}
+
+/// Any number from the top are spread over the period.
+fn ranked(rank: usize) -> Id {
+    rank * 153 % REACHES
 }
 
 impl Model {
@@ -70,20 +73,9 @@ impl Model {
             Witness { queue, parts: vec![Part::default(); REACHES], running: None }
         };
         let (witnesses, bulk_turns) = ((0..4).map(witness).collect(), vec![0; REACHES]);
-        let (flooded, resharing, rising, arrivals, signed) = Default::default();
+        let (flooded, resharing, arrivals, signed) = Default::default();
         let now_ms = PERIOD_MS;
-        Self {
-            start,
-            now_ms,
-            witnesses,
-            step_ms,
-            flooded,
-            resharing,
-            rising,
-            bulk_turns,
-            arrivals,
-            signed,
-        }
+        Self { start, now_ms, witnesses, step_ms, flooded, resharing, bulk_turns, arrivals, signed }
     }
 
     fn at(&self, time_ms: u64) -> Instant {
@@ -154,7 +146,7 @@ impl Model {
                 false => self.at(tick_ms(id, epoch + 1)),
             },
             bulk_at: self.resharing.contains(&id).then_some(now),
-            standing: if self.rising.contains(&id) { Standing::InFlood } else { Standing::Served },
+            standing: Standing::Served,
             founding: None,
         };
         let took = now - self.at(times_ms.start);
@@ -169,12 +161,14 @@ impl Model {
 }
 
 #[test]
-fn l1_at_twice_their_capacity_witnesses_sign_every_epoch_of_a_flood_before_anything_is_parked() {
+fn l1_at_twice_their_capacity_witnesses_sign_the_first_reaches_before_anything_is_parked() {
     let mut model = Model::new([2 * FULL_STEP_MS; 4]);
-    model.rising = 0..REACHES / 10;
+    model.witnesses.iter_mut().for_each(|it| it.queue.rank((0..REACHES).map(ranked), REACHES));
     model.run_through(6);
-    assert_eq!(model.percent_signed(model.rising.clone(), 2..7), 100);
-    assert!(model.percent_signed(REACHES / 10..REACHES, 2..7) < 60);
+    for id in (0..REACHES * 2 / 5).map(ranked) {
+        assert_eq!(model.percent_signed(id..id + 1, 2..7), 100);
+    }
+    assert!(model.percent_signed(0..REACHES, 2..7) < 60);
 }
 
 #[test]

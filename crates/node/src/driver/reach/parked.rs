@@ -28,7 +28,6 @@ impl Reach {
     pub fn standing(&self) -> Standing {
         match &self.seat {
             Some(seat) if seat.parked_for().is_some() => Standing::Parked,
-            Some(seat) if seat.is_in_flood() => Standing::InFlood,
             _ => Standing::Served,
         }
     }
