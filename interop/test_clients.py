@@ -275,3 +275,12 @@ def test_a_reach_is_found_by_position_once_the_authority_has_signed_one(basin, t
     assert axes["x"]["values"] + axes["y"]["values"] == pytest.approx([-99.1634, 30.0533])
     assert axes["t"]["values"]
     assert get(url.replace("-99%2030", "30%20-89")) == b""
+
+
+def test_edr_answers_have_the_members_that_the_standard_requires(basin) -> None:
+    levels = basin.url("/v1/edr/collections/levels")
+    assert get_json(levels)["parameter_names"]["level_mm"]["observedProperty"]["id"] == "level_mm"
+    place = get_json(f"{levels}/locations")["features"][0]["properties"]
+    assert place["label"] == "r01"
+    series = basin.url(f"{place['edrqueryendpoint']}?datetime={place['datetime']}")
+    assert get_json(series)["domain"]["axes"]["t"]["values"][0] == place["datetime"].split("/")[0]

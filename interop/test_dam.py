@@ -269,7 +269,7 @@ def test_a_controller_that_comes_after_a_stranger_keeps_its_connection_too(dam):
 class Mosquitto:
     """A broker that wants a password, and a subscriber to all that it is sent."""
 
-    def __init__(self, directory, is_persistent=False):
+    def __init__(self, directory, is_persistent=False, retains=True):
         self.port = free_port()
         self._login = ["-h", "127.0.0.1", "-p", str(self.port), "-u", "dam", "-P", "secret"]
         self._heard = directory / "heard"
@@ -281,6 +281,7 @@ class Mosquitto:
         self._config.write_text(
             f"listener {self.port} 127.0.0.1\npassword_file {passwords}\nuser root\n"
             f"persistence {json.dumps(is_persistent)}\npersistence_location {directory}/\n"
+            f"retain_available {json.dumps(retains)}\n"
         )
         (directory / "password").write_text("secret\n")
         self.dam_config = f"""
@@ -381,6 +382,19 @@ def test_mqtt_tells_of_a_reading_a_conflict_and_the_dams_death(tmp_path, source)
             assert broker.wait_for_a_message_with("alarm")["good_until_ms"] is None
         wait_for("the last will", lambda: broker.online() == [True, False])
         assert broker.topics() == {"north/v2/online", "north/v2/r01"}
+
+
+def test_a_broker_that_retains_nothing_gets_the_readings_and_the_last_will(
+    tmp_path, source
+) -> None:
+    broker = Mosquitto(tmp_path, retains=False)
+    with broker.up():
+        with run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address], broker.dam_config):
+            wait_for("the dam online", lambda: broker.online() == [True])
+            sent = reading(epoch_now(), 3412)
+            source.send(sent)
+            assert broker.wait_for_a_message_with("reading") == message_of(sent)
+        wait_for("the last will", lambda: broker.online() == [True, False])
 
 
 def test_a_broker_that_died_with_the_dam_does_not_call_it_online(tmp_path, source):

@@ -1,5 +1,6 @@
 """What a process makes of a data directory that is not its own, or that has been emptied."""
 
+import os
 import shutil
 import subprocess
 from pathlib import Path
@@ -8,7 +9,7 @@ import pytest
 
 from support.basin import small_basin
 from support.disk import Disk
-from support.system import BASIN, PATIENCE_S, get_json, status_of, wait_for
+from support.system import BASIN, PATIENCE_S, get_json, lack, status_of, wait_for
 
 
 def node_dir(basin, name: str) -> Path:
@@ -118,3 +119,16 @@ def test_a_node_whose_disk_stalls_is_not_healthy(tmp_path, name):
         with disk.stalled():
             wait_for("it to say so", lambda: status_of(health) == 503)
         wait_for("its health again", lambda: status_of(health) == 200)
+
+
+def test_root_leaves_another_users_directory_alone(tmp_path: Path) -> None:
+    if os.geteuid():
+        lack("root")
+    with small_basin(tmp_path) as basin:
+        for name in "r01-s01", "w1", "relay1":
+            data = node_dir(basin, name) / "data"
+            data.mkdir(exist_ok=True)
+            os.chown(data, 65534, 65534)
+            before = sorted(node_dir(basin, name).rglob("*"))
+            assert_refuses_to_start(basin, name, "belongs to user 65534")
+            assert sorted(node_dir(basin, name).rglob("*")) == before

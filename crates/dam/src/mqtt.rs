@@ -3,9 +3,10 @@
 //! Any hop may hold a message back after the dam has sent it. So no message says that a level *is*
 //! good, or that the dam *is* running: each names a time, which the subscriber compares with its clock.
 //!
-//! Only the broker's word that it has lost the dam is retained.
+//! Only the broker's word that it has lost the dam is retained, and only by a broker that retains anything.
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,10 +15,13 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use basin_api::wire::OutcomeJson;
 use basin_reading::Epoch;
-use rumqttc::{AsyncClient, Event, EventLoop, LastWill, MqttOptions, Packet, QoS};
+use futures_util::future::select_ok;
+use rumqttc::{AsyncClient, ConnectionError, Event, EventLoop, LastWill, MqttOptions, Packet, QoS};
 use serde::Serialize;
 use serde_json::json;
+use tokio::net::{TcpStream, lookup_host};
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use crate::clock::Clocks;
 use crate::config::Broker;
@@ -104,20 +108,50 @@ pub async fn publish(
     panel: watch::Receiver<Panel>,
     is_up: Arc<AtomicBool>,
 ) {
-    let mut options = MqttOptions::new(&broker.client_id, &broker.host, broker.port);
-    options.set_keep_alive(KEEP_ALIVE);
-    let will = LastWill::new(topic(&broker, "online"), online(None), QoS::AtLeastOnce, true);
-    options.set_last_will(will);
-    if let Some(username) = &broker.username {
-        options.set_credentials(username, password.unwrap_or_default());
-    }
+    let connect = async || -> Result<Infallible> {
+        let host = answering_host(&broker).await?;
+        let options = |retains| {
+            let mut options = MqttOptions::new(&broker.client_id, &host, broker.port);
+            options.set_keep_alive(KEEP_ALIVE);
+            let will =
+                LastWill::new(topic(&broker, "online"), online(None), QoS::AtLeastOnce, retains);
+            options.set_last_will(will);
+            if let Some(username) = &broker.username {
+                options.set_credentials(username, password.clone().unwrap_or_default());
+            }
+            options
+        };
+        let Err(error) = session(&broker, options(true), &panel, &is_up).await;
+        // MQTT 3.1.1 has no way to say that nothing is retained. Such a broker just drops whoever asks for it.
+        let is_silent = matches!(error.downcast_ref(), Some(ConnectionError::NetworkTimeout));
+        if is_silent || is_up.load(Relaxed) {
+            return Err(error);
+        }
+        session(&broker, options(false), &panel, &is_up).await
+    };
     loop {
-        let Err(error) = session(&broker, options.clone(), &panel, &is_up).await;
+        let Err(error) = connect().await;
         is_up.store(false, Relaxed);
         let error = format!("{error:#}");
         tracing::warn!(broker = broker.host, error, "no connection to the MQTT broker");
         tokio::time::sleep(RECONNECT_AFTER).await;
     }
+}
+
+/// The first of a name's addresses to take a connection. The client would wait at the first until it gave up.
+async fn answering_host(broker: &Broker) -> Result<String> {
+    let addresses = Vec::from_iter(lookup_host((broker.host.as_str(), broker.port)).await?);
+    if addresses.len() < 2 {
+        return Ok(broker.host.clone());
+    }
+    Ok(first_to_answer(addresses).await?.ip().to_string())
+}
+
+async fn first_to_answer(addresses: Vec<SocketAddr>) -> Result<SocketAddr> {
+    let first = select_ok(addresses.into_iter().map(|it| Box::pin(TcpStream::connect(it))));
+    let (stream, _) =
+        timeout(KEEP_ALIVE, first).await.context("none of its addresses answers")??;
+    Ok(stream.peer_addr()?)
 }
 
 fn topic(broker: &Broker, leaf: impl std::fmt::Display) -> String {
@@ -135,12 +169,13 @@ async fn session(
     panel: &watch::Receiver<Panel>,
     is_up: &AtomicBool,
 ) -> Result<Infallible> {
+    let retains = options.last_will().is_some_and(|it| it.retain);
     let (client, mut events) = AsyncClient::new(options, QUEUED_MESSAGES);
     events.poll().await?; // The first event is the broker's welcome.
     // An empty message takes the retained one away.
-    client.publish(topic(broker, "online"), QoS::AtLeastOnce, true, "").await?;
+    client.publish(topic(broker, "online"), QoS::AtLeastOnce, retains, "").await?;
     let ended = tokio::select! {
-        ended = drive(&mut events, is_up) => ended,
+        ended = drive(&mut events, retains, is_up) => ended,
         ended = repeat_online(&client, broker, panel) => ended,
         ended = publish_changes(&client, broker, panel.clone()) => ended,
     };
@@ -171,10 +206,15 @@ async fn repeat_online(
 }
 
 /// A broker may welcome a client and then drop it for what it publishes, so only an acknowledgement counts.
-async fn drive(events: &mut EventLoop, is_up: &AtomicBool) -> Result<Infallible> {
+async fn drive(events: &mut EventLoop, retains: bool, is_up: &AtomicBool) -> Result<Infallible> {
     loop {
         if let Event::Incoming(Packet::PubAck(_)) = events.poll().await? {
             is_up.store(true, Relaxed);
+            if !retains {
+                tracing::info!(
+                    "the MQTT broker refuses a retained last will, so the dam's is not retained"
+                );
+            }
         }
     }
 }
@@ -196,5 +236,25 @@ async fn publish_changes(
             }
         }
         panel.changed().await?;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpSocket;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_address_that_loses_every_packet_does_not_hide_the_next() {
+        let listeners = [(); 2].map(|()| {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+            socket.listen(0).unwrap()
+        });
+        let [dead, live] = listeners.each_ref().map(|it| it.local_addr().unwrap());
+        // A listener whose queue is full answers nobody.
+        let _waiting = TcpStream::connect(dead).await.unwrap();
+        assert_eq!(first_to_answer(vec![dead, live]).await.unwrap(), live);
     }
 }

@@ -258,6 +258,12 @@ pub enum Warning {
     StagesUnstated { reach: ReachId, advice: Detail },
     #[error("the flood alerts cannot be saved: the log says why")]
     AlertsUnsaved,
+
+    #[error(
+        "its connections keep being replaced, as when two machines have one identity: switch off any \
+         copy of this one"
+    )]
+    Displaced,
 }
 
 /// What kind of warning or refusal an HTTP answer holds. `docs/serving.md` lists the names, which never change.
@@ -298,6 +304,7 @@ impl Warning {
             | SecondLinkBroken { .. }
             | SlowReports { .. }
             | NotMoved
+            | Displaced
             | FewWitnesses => Code::Link,
             ClockJumped { .. } | ClockBehind | ClockAhead => Code::Clock,
             OtherCharter(_) | BadCharter(_) => Code::Charter,

@@ -257,7 +257,8 @@ async fn late_reaches<T: Send + 'static>(opener: &mut Opener<T>) -> Vec<T> {
     std::future::pending().await
 }
 
-/// What the address means here, unless it is `http`, and a name which stands for the whole machine.
+/// What the address means here. A name stands for the whole machine if it has both versions of IP, or is `http`
+/// and the machine's own name.
 fn own_address(config: &Config, address: &str) -> io::Result<SocketAddr> {
     /// What Debian makes a machine's own name mean there, whatever it means to others.
     const THIS_MACHINE: Ipv4Addr = Ipv4Addr::new(127, 0, 1, 1);
@@ -265,10 +266,11 @@ fn own_address(config: &Config, address: &str) -> io::Result<SocketAddr> {
         return Ok(literal);
     }
     let found = AddressBook::open(&config.pin_dir).look_up(address)?;
-    match found.iter().find(|it| it.ip() == THIS_MACHINE) {
-        Some(own) if config.listen.is_none() => Ok((Ipv4Addr::UNSPECIFIED, own.port()).into()),
-        _ => found.first().copied().ok_or(io::ErrorKind::AddrNotAvailable.into()),
-    }
+    let first = *found.first().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let has = |is_v6| found.iter().any(|it| it.is_ipv6() == is_v6 && !it.ip().is_loopback());
+    let is_own_name = config.listen.is_none() && found.iter().any(|it| it.ip() == THIS_MACHINE);
+    let is_everywhere = is_own_name || (has(true) && has(false));
+    Ok(if is_everywhere { basin_node::everywhere(first.port()) } else { first })
 }
 
 fn write_pid(path: &Path) -> Result<(), RelayError> {

@@ -123,8 +123,7 @@ fn describe(api: &Api, base: &Base) -> Value {
     let boxes = api.archives.values().filter_map(place).map(|[x, y]| [x, y, x, y]);
     let bbox =
         boxes.reduce(|a, b| [a[0].min(b[0]), a[1].min(b[1]), a[2].max(b[2]), a[3].max(b[3])]);
-    let first_tick = |it: &Archive| Some(timestamp(it.schedule().tick_ms(it.earliest_epoch()?)));
-    let since = api.archives.values().filter_map(first_tick).min().map(|it| format!("{it:.3}"));
+    let since = api.archives.values().filter_map(since).min();
     json!({
         "id": "levels",
         "title": "River levels",
@@ -147,10 +146,15 @@ fn describe(api: &Api, base: &Base) -> Value {
     })
 }
 
+/// The time of a reach's earliest outcome here.
+fn since(archive: &Archive) -> Option<String> {
+    Some(format!("{:.3}", timestamp(archive.schedule().tick_ms(archive.earliest_epoch()?))))
+}
+
 fn parameters(zero: &str) -> Value {
     json!({ PARAMETER: {
         "type": "Parameter",
-        "observedProperty": { "label": { "en": format!("River level above {zero}") } },
+        "observedProperty": { "id": PARAMETER, "label": { "en": format!("River level above {zero}") } },
         "unit": { "label": { "en": "millimetre" }, "symbol": "mm" },
     }})
 }
@@ -171,7 +175,8 @@ struct Unfiltered {
 
 async fn locations(State(api): State<Arc<Api>>, _: Params<Unfiltered>, sharing: Sharing) -> Answer {
     let in_force = |it: &Archive| it.roster_in_force().map(|it| (it.recovery(), it.generation));
-    let rosters = Vec::from_iter(api.archives.values().map(in_force));
+    let rosters =
+        Vec::from_iter(api.archives.values().map(|it| (in_force(it), it.earliest_epoch())));
     sharing.answer("locations", rosters, || list_locations(&api)).await
 }
 
@@ -184,6 +189,10 @@ fn list_locations(api: &Api) -> Answer {
             "geometry": place(archive).map(|it| json!({ "type": "Point", "coordinates": it })),
             "properties": {
                 "name": name,
+                "label": name,
+                "datetime": format!("{}/..", since(archive).as_deref().unwrap_or("..")),
+                // A cache may keep this list, so its links name no host.
+                "edrqueryendpoint": format!("/v1/edr/collections/levels/locations/{name}"),
                 "parameter-name": [PARAMETER],
                 "datum": archive.roster_in_force().and_then(|it| it.annex.datum.clone()),
             },

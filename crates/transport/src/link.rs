@@ -208,6 +208,12 @@ impl Link {
         self.due_at = Some(now);
     }
 
+    pub fn note_route(&mut self, host: &str, lack: Option<&str>) {
+        if let Some(dialler) = self.dialler.as_mut().filter(|it| it.host == host) {
+            dialler.no_route = lack.map(str::to_owned);
+        }
+    }
+
     /// Returns how many messages had to go.
     pub fn queue(&mut self, lane: Lane, bytes: Bytes, now: Instant) -> u64 {
         // L5: the rules repeat what has had no effect, and so would fill the outbox faster than it empties.
@@ -269,8 +275,10 @@ impl Link {
             return;
         };
         if let Err(ending) = self.sessions[at].receive(source, content, shared, now) {
+            let started = self.sessions[at].started;
             self.end(at, &ending, shared, now);
             if let Some(dialler) = self.dialler.as_mut().filter(|_| self.sessions.is_empty()) {
+                dialler.note_loss(started, source, content, now);
                 dialler.take_reply(content, shared, now);
             }
         } else if has_woken {
@@ -392,11 +400,14 @@ impl Link {
             let trouble = format!("{host}: {trouble}").into();
             Some(Warning::Unreachable { name: self.name().into(), trouble })
         });
+        if self.warning.is_none() && self.dialler.as_ref().is_some_and(|it| it.is_displaced(now)) {
+            self.warning = Some(Warning::Displaced);
+        }
         let reach = shared.settings.reach;
         if self.warning.is_some() && self.warning != self.logged && self.log_at <= now {
             (self.logged, self.log_at) = (self.warning.clone(), now + LOG_INTERVAL);
             self.logged.iter().for_each(|warning| warn!(%reach, "{warning}"));
-        } else if self.is_connected() && self.logged.take().is_some() {
+        } else if self.is_connected() && self.warning.is_none() && self.logged.take().is_some() {
             info!(%reach, "reached {}", self.name());
         }
     }

@@ -1,7 +1,7 @@
 //! Binding a node's own addresses.
 
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 
 use anyhow::{Context, Result};
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socket_with, sockopt};
@@ -10,7 +10,7 @@ use rustix::net::{AddressFamily, SocketFlags, SocketType, socket_with, sockopt};
 ///
 /// A host name is what others call this machine, and here it may mean loopback or a NAT's outer
 /// side. So a name, or an address that no interface has, is bound on every interface.
-/// A loopback address never is.
+/// A loopback address never is. Others may find either version of IP under a name, so it is bound for both.
 pub fn bind<T>(address: &str, bind: impl Fn(SocketAddr) -> io::Result<T>) -> Result<T> {
     let attempt = || {
         let (host, port) = address.rsplit_once(':').context("it has no port")?;
@@ -25,15 +25,36 @@ pub fn bind<T>(address: &str, bind: impl Fn(SocketAddr) -> io::Result<T>) -> Res
             Some(bound) => return Ok(bound?),
             None => {}
         }
-        let found = address.to_socket_addrs().map(Vec::from_iter).unwrap_or_default();
-        let [v4, both] = [IpAddr::from(Ipv4Addr::UNSPECIFIED), Ipv6Addr::UNSPECIFIED.into()]
-            .map(|any| SocketAddr::from((any, port)));
-        // A name that does not resolve just now may be of either version.
-        let is_v6 =
-            if found.is_empty() { has_both() } else { found.iter().all(SocketAddr::is_ipv6) };
-        anyhow::Ok(bind(if is_v6 { both } else { v4 })?)
+        let is_only_v6 = || {
+            let found = address.to_socket_addrs().map(Vec::from_iter).unwrap_or_default();
+            !found.is_empty() && found.iter().all(SocketAddr::is_ipv6)
+        };
+        let is_v6 = exact.map_or_else(|| has_both() || is_only_v6(), |it| it.is_ipv6());
+        anyhow::Ok(bind(every_interface(is_v6, port))?)
     };
     attempt().with_context(|| format!("cannot listen on {address}"))
+}
+
+/// The address that stands for all of this machine's.
+fn every_interface(is_v6: bool, port: u16) -> SocketAddr {
+    if is_v6 { (Ipv6Addr::UNSPECIFIED, port).into() } else { (Ipv4Addr::UNSPECIFIED, port).into() }
+}
+
+/// Every interface, with both versions of IP if one socket can have both.
+pub fn everywhere(port: u16) -> SocketAddr {
+    every_interface(has_both(), port)
+}
+
+/// Why the system can send to none of these addresses. Asking it sends no packet.
+pub fn lack_of_route(addresses: &[SocketAddr]) -> Option<String> {
+    let route = |to: &SocketAddr| UdpSocket::bind(every_interface(to.is_ipv6(), 0))?.connect(to);
+    let errors = Option::<Vec<_>>::from_iter(addresses.iter().map(|it| route(it).err()))?;
+    let version = match addresses.iter().filter(|it| it.is_ipv6()).count() {
+        0 => "IPv4 ",
+        count if count == addresses.len() => "IPv6 ",
+        _ => "",
+    };
+    errors.first().map(|error| format!("this machine has no {version}route to it: {error}"))
 }
 
 /// Whether a socket for IPv6 takes IPv4 too.
@@ -74,6 +95,20 @@ mod tests {
     fn a_name_that_does_not_resolve_is_bound_for_both_versions_if_there_are_both() {
         // No name server is asked for a name with a zero in it.
         assert_eq!(bind("w\0:7000", Ok).unwrap().is_ipv6(), has_both());
+    }
+
+    #[test]
+    fn a_name_that_means_ipv4_here_is_bound_for_both_versions_too() {
+        // The resolver takes this for 127.0.0.1, and asks no name server.
+        assert_eq!(bind("127.1:7000", Ok).unwrap(), everywhere(7000));
+    }
+
+    #[test]
+    fn a_route_is_lacking_only_if_every_address_lacks_one() {
+        // A link-local address that names no interface has no route on any machine.
+        let [nowhere, here] = ["[fe80::1]:7000", "127.0.0.1:7000"].map(|it| it.parse().unwrap());
+        assert!(lack_of_route(&[nowhere]).unwrap().contains("no IPv6 route"));
+        assert_eq!(lack_of_route(&[nowhere, here]), None);
     }
 
     /// It runs itself again, in a network namespace that has the setting.

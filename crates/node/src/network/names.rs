@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use basin_reading::ReachId;
 
 use super::Links;
+use super::address::lack_of_route;
 use crate::lock;
 use crate::mail::Ringer;
 
@@ -81,7 +82,13 @@ impl Locator {
         let (now, Links { network, endpoint }) = (Instant::now(), links);
         let locate = |host: &str, found: Found| {
             let found = found.and_then(|it| usable(it, network.address));
-            links.with(|transport, now| transport.locate(host, &found, now));
+            // A second link has routes of its own.
+            let on_one_link = found.as_deref().ok().filter(|_| network.second_link.is_none());
+            let no_route = on_one_link.and_then(lack_of_route);
+            links.with(|transport, now| {
+                transport.locate(host, &found, now);
+                transport.note_route(host, no_route.as_deref());
+            });
         };
         if self.due_at <= now {
             self.due_at = now + LOOKUP_INTERVAL;
@@ -104,7 +111,7 @@ impl Locator {
     }
 }
 
-/// A host with both kinds of address listens on IPv4 (see [`bind`](super::bind)), so those come first.
+/// The addresses that a socket at `own` can send to, with IPv4 first.
 fn usable(mut found: Vec<SocketAddr>, own: SocketAddr) -> Found {
     /// A station pays for a knock at each.
     const MOST: usize = 8;

@@ -373,3 +373,54 @@ fn ranges_of_versions_need_only_overlap_and_a_mismatch_is_seen_on_both_sides() {
         }
     }
 }
+
+#[test]
+fn a_station_without_a_route_does_not_blame_the_witness() {
+    let mut net = Net::new(1, 1, SLOW);
+    net.nodes[1].is_cut_off = true;
+    for (no_route, said) in [(Some("no route"), "no route"), (None, "it does not answer")] {
+        net.nodes[1].transport.note_route(&address(0).to_string(), no_route);
+        net.run(ms(5000));
+        assert!(net.warnings(1).contains(said), "{}", net.warnings(1));
+    }
+}
+
+#[test]
+fn a_path_that_loses_long_packets_is_named() {
+    let mut net = Net::new(1, 1, SLOW);
+    net.nodes[1].longest_packet_bytes = 1200;
+    net.run(ms(12_000));
+    assert!(net.warnings(1).contains("MTU"), "{}", net.warnings(1));
+    net.nodes[1].longest_packet_bytes = basin_transport::MAX_PACKET_BYTES;
+    net.run(ms(8000));
+    assert_eq!(net.warnings(1), "");
+}
+
+#[test]
+fn two_machines_with_one_identity_both_say_so_until_one_is_gone() {
+    let mut net = Net::connected(3, 2, SLOW);
+    net.nodes[4].identity = identity(3);
+    net.restart(4);
+    net.run(ms(40_000));
+    for copy in [3, 4] {
+        assert_eq!(net.warnings(copy).matches("one identity").count(), 1, "{}", net.warnings(copy));
+    }
+    net.nodes[4].is_cut_off = true;
+    net.run(ms(75_000));
+    assert_eq!(net.warnings(3), "");
+}
+
+#[test]
+fn neither_a_restarting_witness_nor_a_failing_radio_looks_like_a_second_machine() {
+    let mut net = Net::connected(1, 1, SLOW);
+    for turn in 0..20 {
+        net.nodes[1].is_cut_off = turn >= 5;
+        if turn < 5 {
+            net.restart(0);
+        }
+        net.can_talk_within([0, 1], ms(turn * 1000));
+        net.nodes[1].is_cut_off = false;
+        net.run(ms(8000));
+        assert_eq!(net.warnings(1), "", "turn {turn}");
+    }
+}

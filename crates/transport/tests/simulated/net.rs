@@ -56,6 +56,8 @@ pub struct Node {
     pub connected: Vec<NodeKey>,
     /// Which of its next packets are lost.
     pub doomed_packets: Range<u32>,
+    /// Its longer packets are lost.
+    pub longest_packet_bytes: usize,
 
     uplink_idle_at: Instant,
     downlink_idle_at: Instant,
@@ -136,6 +138,7 @@ impl Net {
                 received: Vec::new(),
                 connected: Vec::new(),
                 doomed_packets: 0..0,
+                longest_packet_bytes: usize::MAX,
                 uplink_idle_at: now,
                 downlink_idle_at: now,
                 due_at: None,
@@ -331,7 +334,8 @@ impl Net {
         node.uplink_idle_at = node.uplink_idle_at.max(self.now) + airtime;
         let (sent_at, Range { start, end }) = (node.uplink_idle_at, node.doomed_packets.clone());
         node.doomed_packets = start.saturating_sub(1)..end.saturating_sub(1);
-        let is_doomed = node.is_cut_off || (start == 0 && end > 0);
+        let is_doomed =
+            node.is_cut_off || (start == 0 && end > 0) || payload.len() > node.longest_packet_bytes;
         if is_doomed || self.rng.next_u32() % 1_000_000 < self.links.loss_per_million {
             return;
         }
