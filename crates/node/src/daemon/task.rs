@@ -31,6 +31,7 @@ use crate::{clock, lock};
 
 /// While a station waits for its relays at a start.
 const LOOK_EVERY: Duration = Duration::from_millis(10);
+const LONGEST_PATIENCE: Duration = Duration::from_millis(5);
 
 pub struct ReachTask<'a> {
     node: &'a Running<'a>,
@@ -231,5 +232,10 @@ impl Task for ReachTask<'_> {
         self.driver.map(|it| it.close()).transpose()?;
         self.links.with(Transport::close);
         Ok(())
+    }
+
+    /// A reading takes about ten hops to a witness, each of which waits half of this on average.
+    fn patience(&self) -> Duration {
+        Duration::from_micros(self.served.archive.schedule().period_ms).min(LONGEST_PATIENCE)
     }
 }

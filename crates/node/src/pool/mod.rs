@@ -2,9 +2,10 @@
 //!
 //! Any thread may give any reach a *turn*, of a few milliseconds at most. The `queue` says whose turn is
 //! next. Threads without work all sleep on one `epoll`, which wakes one of them for a packet, a letter
-//! or the earliest timer. Only the `crew` is polled, for threads that a disk holds up.
+//! or the earliest timer, as often as the `pace` allows. Only the `crew` is polled, for threads that a disk holds up.
 
 mod crew;
+mod pace;
 mod queue;
 #[cfg(test)]
 mod tests;
@@ -28,14 +29,17 @@ use rustix::time::{
 
 use self::crew::Crew;
 pub use self::crew::LONGEST_WAIT;
+use self::pace::Pace;
 use self::queue::Queue;
 pub use self::queue::{Id, Needs, Standing, Turn, Usage};
 use crate::lock;
 use crate::mail::Ringer;
 
-/// What `epoll` calls the two sources that are no reach's socket.
+/// What `epoll` calls the sources that are no reach's socket.
 const CALL: u64 = u64::MAX;
 const TIMER: u64 = u64::MAX - 1;
+const SOCKETS: u64 = u64::MAX - 2;
+const EDGE: EventFlags = EventFlags::IN.union(EventFlags::ET);
 const EVENTS_AT_ONCE: usize = 64;
 /// A socket wakes no second thread until its reach has read it.
 const ONCE: EventFlags = EventFlags::IN.union(EventFlags::ONESHOT);
@@ -46,11 +50,19 @@ pub trait Task: AsFd + Send {
     fn turn(&mut self, turn: Turn, has_packets: bool) -> Result<Option<Needs>>;
 
     fn close(self) -> Result<()>;
+
+    /// How long its packets and timers may wait, to share a wake-up with others.
+    fn patience(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// The part of a pool that any thread may use.
 pub struct Scheduler {
     epoll: OwnedFd,
+    /// The reaches' sockets, which are one source of `epoll` and so can all be ignored at once. A pool of one
+    /// thread has a station's few packets and never ignores them, so there this is `epoll` itself.
+    sockets: OwnedFd,
     /// Wakes one sleeping thread.
     call: OwnedFd,
     timer: OwnedFd,
@@ -62,7 +74,11 @@ struct State {
     queue: Queue,
     crew: Crew,
     has_packets: Vec<bool>,
+    pace: Pace,
     sleepers: u32,
+    /// The threads that are in a turn, and whether one more has been called.
+    working: u32,
+    has_called: bool,
     timer_at: Option<Instant>,
     busy: Duration,
     is_ending: bool,
@@ -75,18 +91,26 @@ impl Scheduler {
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         // Each write and each expiry is a new edge, so neither needs to be read.
         for (source, name) in [(&call, CALL), (&timer, TIMER)] {
-            epoll::add(&epoll, source, EventData::new_u64(name), EventFlags::IN | EventFlags::ET)?;
+            epoll::add(&epoll, source, EventData::new_u64(name), EDGE)?;
+        }
+        let mut sockets = epoll.try_clone()?;
+        if threads > 1 {
+            sockets = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+            epoll::add(&epoll, &sockets, EventData::new_u64(SOCKETS), EDGE)?;
         }
         let state = State {
             queue: Queue::new(threads, Instant::now()),
             crew: Crew::default(),
             has_packets: Vec::new(),
+            pace: Pace::default(),
             sleepers: 0,
+            working: 0,
+            has_called: false,
             timer_at: None,
             busy: Duration::ZERO,
             is_ending: false,
         };
-        Ok(Arc::new(Self { epoll, call, timer, threads, state: state.into() }))
+        Ok(Arc::new(Self { epoll, sockets, call, timer, threads, state: state.into() }))
     }
 
     /// A place for one more reach, and what gets it a turn once it has been [started](Pool::start).
@@ -146,10 +170,13 @@ impl Scheduler {
 
     /// Sees to it that a sleeping thread wakes for the next turn, however long this one stays away.
     fn leave_to_sleepers(&self, mut state: MutexGuard<State>, now: Instant) {
-        let next_at = if state.is_ending { Some(now) } else { state.queue.next_at() };
+        let awake = state.working + u32::from(state.has_called);
+        let next_at = state.pace.wake_at(state.queue.next_at(), awake, now);
+        let next_at = if state.is_ending { Some(now) } else { next_at };
         // Neither call can fail on a descriptor of its own.
         match next_at.filter(|_| state.sleepers > 0) {
             Some(at) if at <= now => {
+                state.has_called = true;
                 drop(state);
                 rustix::io::write(&self.call, &1u64.to_ne_bytes()).ok();
             }
@@ -163,6 +190,25 @@ impl Scheduler {
         }
     }
 
+    /// Rings the reaches that have packets.
+    fn look(&self, state: &mut State, events: &mut Vec<Event>, now: Instant) -> io::Result<()> {
+        let mut found = 0;
+        let mut is_full = true;
+        while is_full {
+            wait(&self.sockets, events, Some(&Timespec::default()))?;
+            found += events.len();
+            is_full = events.len() == events.capacity();
+            events.drain(..).for_each(|event| state.note(event.data.u64(), now));
+        }
+        let was_watching = state.pace.look_at().is_none();
+        state.pace.note_look(found, now);
+        if state.pace.look_at().is_none() != was_watching {
+            let flags = if was_watching { EventFlags::empty() } else { EDGE };
+            epoll::modify(&self.epoll, &self.sockets, EventData::new_u64(SOCKETS), flags)?;
+        }
+        Ok(())
+    }
+
     /// Sleeps until a turn is due, and says whether packets wait for it. `None` once the node is ending.
     fn next_turn(
         &self,
@@ -172,26 +218,26 @@ impl Scheduler {
     ) -> io::Result<Option<(Id, Turn, bool)>> {
         let mut state = lock(&self.state);
         while !state.is_ending {
+            let mut now = Instant::now();
+            let next_at = [state.queue.next_at(), state.pace.look_at()].into_iter().flatten().min();
             // Even with work at hand it looks at the sockets, where something more urgent may wait.
-            let now = Instant::now();
-            let sleeps = state.queue.next_at().is_none_or(|at| now < at);
-            state.sleepers += u32::from(sleeps);
-            if sleeps {
-                self.leave_to_sleepers(state, now)
-            } else {
-                drop(state)
+            let mut may_have_packets = true;
+            if next_at.is_none_or(|at| now < at) {
+                state.sleepers += 1;
+                self.leave_to_sleepers(state, now);
+                wait(&self.epoll, events, None)?;
+                state = lock(&self.state);
+                state.sleepers -= 1;
+                now = Instant::now();
+                *awake_since = now;
+                may_have_packets = events.iter().any(|it| it.data.u64() == SOCKETS);
+                events.drain(..).for_each(|event| state.note(event.data.u64(), now));
             }
-            let patience = (!sleeps).then(Timespec::default);
-            match epoll::wait(&self.epoll, spare_capacity(events), patience.as_ref()) {
-                Ok(_) | Err(Errno::INTR) => {}
-                Err(error) => return Err(error.into()),
+            if state.pace.look_at().map_or(may_have_packets, |at| at <= now) {
+                self.look(&mut state, events, now)?;
             }
-            state = lock(&self.state);
-            state.sleepers -= u32::from(sleeps);
-            let now = Instant::now();
-            *awake_since = if sleeps { now } else { *awake_since };
-            events.drain(..).for_each(|event| state.note(event.data.u64(), now));
             if let Some((id, turn)) = state.queue.take(now) {
+                state.working += 1;
                 state.crew.begin_turn(id, thread, now);
                 let has_packets = std::mem::take(&mut state.has_packets[id]);
                 self.leave_to_sleepers(state, now);
@@ -202,10 +248,18 @@ impl Scheduler {
     }
 }
 
+fn wait(epoll: &OwnedFd, events: &mut Vec<Event>, patience: Option<&Timespec>) -> io::Result<()> {
+    match epoll::wait(epoll, spare_capacity(events), patience) {
+        Ok(_) | Err(Errno::INTR) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
+}
+
 impl State {
     fn note(&mut self, source: u64, now: Instant) {
         match source {
-            CALL => {}
+            CALL => self.has_called = false,
+            SOCKETS => {}
             TIMER => self.timer_at = None,
             id => {
                 self.has_packets[id as Id] = true;
@@ -239,9 +293,13 @@ impl<'a, T: Task> Pool<'a, T> {
 
     /// Gives the task its first turn, while the others go on.
     pub fn start(&self, id: Id, task: T) -> io::Result<()> {
-        epoll::add(&self.scheduler.epoll, &task, EventData::new_u64(id as u64), ONCE)?;
+        let patience = if self.scheduler.threads > 1 { task.patience() } else { Duration::ZERO };
+        epoll::add(&self.scheduler.sockets, &task, EventData::new_u64(id as u64), ONCE)?;
         lock(&self.tasks).insert(id, task.into());
-        self.scheduler.update(|state| state.queue.put_back(id));
+        self.scheduler.update(|state| {
+            state.pace.add(patience);
+            state.queue.put_back(id);
+        });
         Ok(())
     }
 
@@ -260,7 +318,7 @@ impl<'a, T: Task> Pool<'a, T> {
             let needs = task.turn(turn, has_packets)?;
             let is_unwatched = has_packets && needs.is_some_and(|it| it.lets_packets_gather);
             if has_packets && !is_unwatched {
-                epoll::modify(&scheduler.epoll, &task, EventData::new_u64(id as u64), ONCE)?;
+                epoll::modify(&scheduler.sockets, &task, EventData::new_u64(id as u64), ONCE)?;
             }
             lock(&self.tasks).insert(id, task);
             let Some(needs) = needs else {
@@ -268,6 +326,7 @@ impl<'a, T: Task> Pool<'a, T> {
                 break;
             };
             let (now, mut state) = (Instant::now(), lock(&scheduler.state));
+            state.working -= 1;
             state.has_packets[id] |= is_unwatched;
             state.busy += now - began;
             let awake = now - std::mem::replace(&mut awake_since, now);

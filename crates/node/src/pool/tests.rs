@@ -315,3 +315,64 @@ fn more_hung_reads_than_threads_stop_no_other_reach_and_leave_no_thread_behind()
     });
     assert_eq!(seen, [true; 3]);
 }
+
+/// It counts its turns with packets, and the packets.
+struct Reading<'a>(UdpSocket, &'a [AtomicUsize; 2]);
+
+impl AsFd for Reading<'_> {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+impl Task for Reading<'_> {
+    fn turn(&mut self, _: Turn, has_packets: bool) -> anyhow::Result<Option<Needs>> {
+        self.1[0].fetch_add(has_packets.into(), Relaxed);
+        while has_packets && self.0.recv(&mut []).is_ok() {
+            self.1[1].fetch_add(1, Relaxed);
+        }
+        Ok(Some(Needs {
+            lets_packets_gather: false,
+            urgent_at: Instant::now() + Duration::from_secs(3600),
+            bulk_at: None,
+            standing: Standing::Served,
+            founding: None,
+        }))
+    }
+
+    fn close(self) -> anyhow::Result<()> {
+        Ok(())
+    }
+
+    fn patience(&self) -> Duration {
+        Duration::from_millis(50)
+    }
+}
+
+#[test]
+fn among_many_reaches_a_stream_of_packets_takes_a_turn_a_step_and_none_is_left_unread() {
+    let (scheduler, counts) = (Scheduler::new(2).unwrap(), [0; 2].map(AtomicUsize::new));
+    let (pool, sender) = (Pool::new(&scheduler), UdpSocket::bind("127.0.0.1:0").unwrap());
+    for _ in 0..32 {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        socket.set_nonblocking(true).unwrap();
+        sender.connect(socket.local_addr().unwrap()).unwrap();
+        pool.start(scheduler.reserve().0, Reading(socket, &counts)).unwrap();
+    }
+    let pause = |ms| thread::sleep(Duration::from_millis(ms));
+    let seen = thread::scope(|scope| {
+        let _threads = [(); 2].map(|()| scope.spawn(|| pool.work()));
+        // The pool watches its sockets again before the second stream.
+        let seen = [100, 200].map(|total| {
+            let began = Instant::now();
+            (0..100).for_each(|_| _ = (sender.send(&[]), pause(1)));
+            let are_read = (0..3000).any(|_| (pause(10), counts[1].load(Relaxed) == total).1);
+            let (turns, steps) = (counts[0].swap(0, Relaxed), began.elapsed().as_millis() / 50);
+            pause(150);
+            (are_read, turns <= 1 + steps as usize)
+        });
+        scheduler.end();
+        seen
+    });
+    assert_eq!(seen, [(true, true); 2]);
+}
