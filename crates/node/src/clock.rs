@@ -1,6 +1,6 @@
 //! The three clocks: the wall for epochs, the boot clock for what has passed, the thread's for budgets.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 pub use basin_archive::now_ms;
 use basin_protocol::Now;
@@ -19,17 +19,25 @@ pub fn until(time_ms: u64) -> Duration {
 
 /// Counts only the time that this thread runs, so that a peer does not pay for a slow disk or a
 /// busy machine.
-pub struct WorkTimer(Duration);
+pub struct WorkTimer {
+    ran: Duration,
+    at: Instant,
+}
 
 impl WorkTimer {
+    /// The thread's clock costs a system call, so a shorter lap is taken to have run throughout.
+    const SHORT_LAP: Duration = Duration::from_micros(200);
+
     pub fn start() -> Self {
-        Self(thread_time())
+        Self { ran: thread_time(), at: Instant::now() }
     }
 
     /// The time since the start, or since the last lap.
     pub fn lap(&mut self) -> Duration {
-        let now = thread_time();
-        now.saturating_sub(std::mem::replace(&mut self.0, now))
+        let now = Instant::now();
+        let passed = now - std::mem::replace(&mut self.at, now);
+        let ran = if passed < Self::SHORT_LAP { self.ran + passed } else { thread_time() };
+        ran.saturating_sub(std::mem::replace(&mut self.ran, ran))
     }
 }
 

@@ -3,6 +3,7 @@
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::Duration;
 
@@ -43,11 +44,17 @@ impl Ringer {
             1,
             MAX_WAITING_NONCES,
         ];
+        let may_have_some = Arc::new(AtomicBool::new(false));
+        let (flag, reach) = (Arc::clone(&may_have_some), self.clone());
+        let ringer = Self::new(move || {
+            flag.store(true, SeqCst);
+            reach.ring();
+        });
         let [(orders, a), (wants, b), (nonces, c), (statuses, d), (reports, e), (challenges, f)] =
-            capacities.map(|capacity| self.mailbox(capacity));
+            capacities.map(|capacity| ringer.mailbox(capacity));
         (
             Desk { orders, wants, nonces, statuses, reports, challenges },
-            Requests([a, b, c, d, e, f]),
+            Requests { queues: [a, b, c, d, e, f], may_have_some },
         )
     }
 }
@@ -129,11 +136,20 @@ impl Desk {
 }
 
 /// The other side of a [`Desk`].
-pub struct Requests([Receiver<Request>; 6]);
+pub struct Requests {
+    queues: [Receiver<Request>; 6],
+    /// It spares most turns a look into each queue.
+    may_have_some: Arc<AtomicBool>,
+}
 
 impl Requests {
     pub fn oldest_of_each_kind(&self) -> Vec<Request> {
-        self.0.iter().filter_map(|queue| queue.try_recv().ok()).collect()
+        if !self.may_have_some.swap(false, SeqCst) {
+            return Vec::new();
+        }
+        let oldest = Vec::from_iter(self.queues.iter().filter_map(|queue| queue.try_recv().ok()));
+        self.may_have_some.fetch_or(!oldest.is_empty(), SeqCst);
+        oldest
     }
 }
 

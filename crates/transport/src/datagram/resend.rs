@@ -55,6 +55,8 @@ pub struct Unacknowledged {
     packets: Vec<Packet>,
     /// The last few, newest first. Never empty.
     round_trips: VecDeque<Duration>,
+    /// See [`Unacknowledged::round_trip`].
+    round_trip: Duration,
     /// The least that the datagrams have certainly taken on this path.
     least_round_trip: Duration,
     resent_at: Option<Instant>,
@@ -73,6 +75,7 @@ impl Unacknowledged {
         Self {
             packets,
             round_trips,
+            round_trip: round_trip.min(LONGEST_ROUND_TRIP),
             least_round_trip: Duration::MAX,
             resent_at: None,
             probe_at: None,
@@ -86,9 +89,16 @@ impl Unacknowledged {
     /// Stalls and losses only ever lengthen a sample, and would spoil a mean for many epochs. So
     /// this is the one that a third of them lie below.
     pub fn round_trip(&self) -> Duration {
-        let mut sorted = Vec::from(self.round_trips.clone());
+        self.round_trip
+    }
+
+    fn note_round_trip(&mut self, sample: Duration) {
+        self.round_trips.truncate(KEPT_ROUND_TRIPS - 1);
+        self.round_trips.push_front(sample);
+        let mut sorted = [Duration::MAX; KEPT_ROUND_TRIPS];
+        sorted.iter_mut().zip(&self.round_trips).for_each(|(place, it)| *place = *it);
         sorted.sort_unstable();
-        sorted[sorted.len() / 3].min(LONGEST_ROUND_TRIP)
+        self.round_trip = sorted[self.round_trips.len() / 3].min(LONGEST_ROUND_TRIP);
     }
 
     /// With the retries, and with what the oldest packet has waited so far.
@@ -153,9 +163,8 @@ impl Unacknowledged {
         let arrived = self.packets.extract_if(.., |it| window.has(it.number) == Some(true));
         let Some(sent_at) = arrived.map(|packet| packet.first_sent_at).min() else { return };
         self.has_worked = true;
-        self.round_trips.truncate(KEPT_ROUND_TRIPS - 1);
         let sample = now.saturating_duration_since(sent_at + delay);
-        self.round_trips.push_front(sample);
+        self.note_round_trip(sample);
         // The peer may count its delay from the copy of an earlier packet, which shortens the sample.
         let is_exact = self.resent_at.is_none_or(|at| at + LONGEST_ROUND_TRIP / 2 < sent_at);
         let at_most = if is_exact { sample } else { now.saturating_duration_since(sent_at) };
