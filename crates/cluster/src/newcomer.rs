@@ -8,7 +8,18 @@ use basin_reading::{GroupKey, Member, ReachId};
 use crate::provision::{self, enrol, station_config, witness_config};
 use crate::{Layout, Plan, Role, Site, parse_station_name};
 
-/// Provisions the successor of `replaces`, or else one more witness, and returns its entry for the roster.
+/// What a newcomer joins as.
+#[derive(Clone, Copy)]
+pub enum Place<'a> {
+    /// The successor of this member.
+    Of(&'a str),
+    /// One more station.
+    Station(ReachId),
+    /// One more witness.
+    Witness,
+}
+
+/// Provisions a newcomer, and returns its entry for the roster.
 /// `keys` gives the group key of each reach that it will serve.
 ///
 /// If the operator's traces have none for a station, it replays that of the one it replaces. A
@@ -16,13 +27,13 @@ use crate::{Layout, Plan, Role, Site, parse_station_name};
 pub fn provision(
     layout: &Layout,
     name: &str,
-    replaces: Option<&str>,
+    place: Place,
     keys: &[(ReachId, GroupKey)],
 ) -> Result<Member> {
     let _lock = layout.lock()?;
     let mut plan = Plan::load(layout)?;
     let reaches = keys.iter().map(|(reach, _)| *reach).collect();
-    let outgoing = Site { reaches, ..check(&plan, name, replaces)?.clone() };
+    let outgoing = Site { reaches, ..check(&plan, name, place)?.clone() };
     let member = match plan.site(name) {
         Ok(site) => {
             if let Some(reach) = outgoing.reaches.iter().find(|it| !site.serves(**it)) {
@@ -39,7 +50,7 @@ pub fn provision(
         }
     };
     for site in plan.sites.iter_mut().filter(|site| site.name == name) {
-        site.replaces = replaces.map(str::to_owned);
+        site.replaces = if let Place::Of(it) = place { Some(it.to_owned()) } else { None };
     }
     plan.save(layout)?;
     for (reach, key) in keys {
@@ -49,10 +60,17 @@ pub fn provision(
 }
 
 /// Whether the newcomer may have this name. Returns the site on which its own is modelled.
-pub fn check<'a>(plan: &'a Plan, name: &str, replaces: Option<&str>) -> Result<&'a Site> {
-    let last_witness = plan.sites.iter().rfind(|it| it.role == Role::Witness);
-    let outgoing =
-        replaces.map_or(last_witness.context("it has no witness"), |it| plan.site(it))?;
+pub fn check<'a>(plan: &'a Plan, name: &str, place: Place) -> Result<&'a Site> {
+    let outgoing = match place {
+        Place::Of(leaver) => plan.site(leaver)?,
+        Place::Station(reach) => {
+            plan.serving(reach, Role::Station).next().context("it has no station")?
+        }
+
+        Place::Witness => {
+            plan.sites.iter().rfind(|it| it.role == Role::Witness).context("it has no witness")?
+        }
+    };
     match outgoing.role {
         Role::Station => {
             let (reach, _) = parse_station_name(name)?;

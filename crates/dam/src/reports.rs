@@ -3,15 +3,17 @@
 //! It believes no source's figures. The pinned key vouches for the stations' keys, and those sign the
 //! reports. Reports from all sources are pooled, and leaving some out can only widen a bracket.
 //!
-//! A source can show an old voucher, and the keys of stations that have left may be stolen. Each roster replaces
-//! one station at most, so the dam counts one more liar for each roster that it may have missed. The witnesses
-//! name the roster in force each minute. If a source withholds their answers, each further minute counts as a roster.
+//! A source can show an old voucher, and the keys of stations that have left may be stolen. The witnesses name
+//! the roster in force each minute, and the dam counts one more liar for each roster that it has missed. That is
+//! enough for a swap. But a missed roster may be a resize, after which any number of the voucher's stations may
+//! lie. So a voucher gives no bracket once [`Voucher::LAPSE_MS`] have passed since the witnesses last confirmed it.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use basin_api::wire::ReportEventJson;
 use basin_reading::{
-    Bracket, Epoch, NodeKey, Quorum, Reported, Scale, VouchedAnnex, Voucher, WitnessQuorum,
+    Bracket, ChainPosition, Epoch, NodeKey, Quorum, Reported, Scale, VouchedAnnex, Voucher,
+    WitnessQuorum,
 };
 
 use crate::datum::Generations;
@@ -20,9 +22,6 @@ use crate::datum::Generations;
 const NEAR_EPOCHS: u64 = 3;
 /// Room for what a few sources send as their streams open.
 const MAX_WAITING: usize = 512;
-/// A witness's word for the roster outlasts two renewals that fail, and then costs one liar each minute.
-const RENEWAL_SLACK_MS: u64 = 90_000;
-const MS_PER_UNSEEN_LEAVER: u64 = 60_000;
 
 #[derive(Default)]
 pub struct Reports {
@@ -35,6 +34,8 @@ pub struct Reports {
     waiting: VecDeque<ReportEventJson>,
     /// When each witness was last asked, and the [position](basin_reading::ChainPosition::number) that it told.
     positions: BTreeMap<NodeKey, (u64, u64)>,
+    /// When each witness was last asked and knew no roster beyond the dam's.
+    confirmed_ms: BTreeMap<NodeKey, u64>,
 }
 
 impl Reports {
@@ -50,7 +51,10 @@ impl Reports {
             }
         }
         self.recovery = annex.recovery;
-        self.positions.retain(|key, _| voucher.witnesses.iter().any(|(_, it)| it == key));
+        let is_seated = |key: &NodeKey| voucher.witnesses.iter().any(|(_, it)| it == key);
+        self.positions.retain(|key, _| is_seated(key));
+        self.confirmed_ms.retain(|key, _| is_seated(key));
+        self.note_confirmations();
     }
 
     pub fn hear(&mut self, Generations { asked_ms, by_witness }: &Generations) {
@@ -59,17 +63,31 @@ impl Reports {
                 self.positions.entry(*key).and_modify(|it| *it = told.max(*it)).or_insert(told);
             }
         }
+        self.note_confirmations();
+    }
+
+    fn note_confirmations(&mut self) {
+        let Some(&(Voucher { generation, .. }, _)) = self.vouchers.last() else { return };
+        let own = ChainPosition { recovery: self.recovery, generation }.number();
+        let level = self.positions.iter().filter(|(_, (_, position))| *position <= own);
+        self.confirmed_ms.extend(level.map(|(key, (asked_ms, _))| (*key, *asked_ms)));
     }
 
     /// How many of the newest voucher's stations may have left, by an honest witness's word.
-    /// `None` if too few witnesses have given theirs, or a recovery may have removed any number.
+    /// `None` if too few witnesses have confirmed it lately, or a recovery may have removed any number.
     pub fn unseen_leavers(&self, up_ms: u64) -> Option<u64> {
         let (voucher, _) = self.vouchers.last()?;
-        let known = self.positions.values().filter(|(_, it)| it >> u32::BITS <= self.recovery);
-        let mut told = Vec::from_iter(known.map(|(asked_ms, position)| {
-            let overdue_ms = up_ms.saturating_sub(*asked_ms).saturating_sub(RENEWAL_SLACK_MS);
-            let rosters = (position & u64::from(u32::MAX)).saturating_sub(voucher.generation);
-            rosters + overdue_ms / MS_PER_UNSEEN_LEAVER
+        let is_recent = |key| {
+            self.confirmed_ms
+                .get(key)
+                .is_some_and(|ms| up_ms < ms.saturating_add(Voucher::LAPSE_MS))
+        };
+        let known = self
+            .positions
+            .iter()
+            .filter(|(key, (_, it))| it >> u32::BITS <= self.recovery && is_recent(key));
+        let mut told = Vec::from_iter(known.map(|(_, (_, position))| {
+            (position & u64::from(u32::MAX)).saturating_sub(voucher.generation)
         }));
         told.sort_unstable();
         told.get(WitnessQuorum::of(voucher.witnesses.len()).one_honest().checked_sub(1)?).copied()
@@ -128,8 +146,10 @@ impl Reports {
         let ((voucher, _), held) = (self.voucher_at(epoch)?, self.levels_mm.get(&epoch)?);
         let leavers = match self.vouchers.last()? {
             (newest, _) if newest.from_epoch <= epoch => self.unseen_leavers(up_ms)?,
-            // Only the rosters between the two vouchers can have been in force.
-            (newest, _) => newest.generation.checked_sub(voucher.generation)?.saturating_sub(1),
+            // A roster between the two vouchers may have been in force, and may be a resize of long ago.
+            (newest, _) => {
+                (newest.generation.checked_sub(voucher.generation)? <= 1).then_some(0)?
+            }
         };
         let levels = voucher.stations.iter().filter_map(|(_, key)| Some((key, *held.get(key)?)));
         Reported::of(levels, Quorum::of(voucher.stations.len()), leavers.try_into().ok()?)?

@@ -45,6 +45,10 @@ pub struct VouchedAnnex {
 }
 
 impl Voucher {
+    /// A resize may replace any number of stations, and change how many may lie. So a roster's reports count
+    /// for no longer than this after it was last known to be in force (O15).
+    pub const LAPSE_MS: u64 = 150_000;
+
     pub fn new(roster: &Roster, roster_digest: [u8; 32], charter_digest: [u8; 32]) -> Self {
         let identities =
             |members: &[Arc<Member>]| members.iter().map(|it| (it.name.clone(), it.key)).collect();

@@ -4,6 +4,9 @@
 //! checksum also covers the epoch, its scale and the author's key, so an empty, torn or misplaced entry reads as no
 //! report. A file is synced before a client is given its newest reports, and at a stop. What else a power
 //! cut loses is fetched again from whoever still has it.
+//!
+//! A file has places for the charter's seats. Where the reach has grown beyond those, the file is written
+//! anew with more, and at its full length, which then tells how many it has.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -13,7 +16,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
-use basin_reading::{Epoch, NodeKey, Roster, Scale, Signature, SignedReport};
+use basin_reading::{Epoch, MAX_STATIONS, NodeKey, Roster, Scale, Signature, SignedReport};
 
 use super::SPARE_REPORT_EPOCHS;
 use super::vouchers::Vouchers;
@@ -26,6 +29,8 @@ use crate::{StoreError, lock};
 const FILE_EPOCHS: u64 = 720;
 const BODY_BYTES: usize = 4 + 64;
 const ENTRY_BYTES: usize = BODY_BYTES + 4;
+/// What one seat takes of a full file.
+const SEAT_BYTES: u64 = FILE_EPOCHS * ENTRY_BYTES as u64;
 const REPORTS: &str = ".reports";
 /// Reports leave so much of the disk to the readings, or a twentieth of a small disk.
 const RESERVE_BYTES: u64 = 1 << 30;
@@ -54,6 +59,7 @@ impl Finding {
 
 pub struct ReportFiles {
     dir: PathBuf,
+    /// The charter's.
     seats: usize,
     /// The numbers of the files that exist.
     numbers: Mutex<BTreeSet<u64>>,
@@ -92,12 +98,34 @@ impl ReportFiles {
         self.vouchers.save_the_lost()
     }
 
-    fn offset(&self, epoch: Epoch) -> u64 {
-        epoch % FILE_EPOCHS * self.epoch_bytes()
+    /// For how many seats this file has places.
+    fn seats_in(&self, file: &File) -> io::Result<usize> {
+        Ok(self.seats.max(file.metadata()?.len().div_ceil(SEAT_BYTES) as usize).min(MAX_STATIONS))
     }
 
+    /// Opens a file to write, once it has places for so many seats. Also returns how many it has.
+    fn widened(&self, path: &Path, seats: usize) -> io::Result<(File, usize)> {
+        let open =
+            || File::options().read(true).write(true).create(true).truncate(false).open(path);
+        let file = open()?;
+        let had = self.seats_in(&file)?;
+        if seats <= had {
+            return Ok((file, had));
+        }
+        let (narrow, mut wide) = (fs::read(path)?, vec![0; seats * SEAT_BYTES as usize]);
+        for (old, new) in narrow.chunks(had * ENTRY_BYTES).zip(wide.chunks_mut(seats * ENTRY_BYTES))
+        {
+            new[..old.len()].copy_from_slice(old);
+        }
+        durable::replace(path, &wide, PUBLIC_MODE)?;
+        Ok((open()?, seats))
+    }
+
+    /// What an epoch takes in the newest file.
     pub(super) fn epoch_bytes(&self) -> u64 {
-        (self.seats * ENTRY_BYTES) as u64
+        let newest = lock(&self.numbers).last().map(|it| path(&self.dir, *it, REPORTS));
+        let seats = newest.and_then(|it| self.seats_in(&File::open(it).ok()?).ok());
+        (seats.unwrap_or(self.seats) * ENTRY_BYTES) as u64
     }
 
     pub(super) fn dir(&self) -> &Path {
@@ -123,16 +151,10 @@ impl ReportFiles {
         }
     }
 
-    /// An epoch's entries. Those that cannot be read stay zeros.
-    fn entries(&self, file: &File, epoch: Epoch) -> Vec<u8> {
-        let mut entries = vec![0; self.seats * ENTRY_BYTES];
-        file.read_exact_at(&mut entries, self.offset(epoch)).ok();
-        entries
-    }
-
     pub(super) fn read(&self, epoch: Epoch, roster: &Roster) -> Option<Vec<SignedReport>> {
         let number = *lock(&self.numbers).get(&(epoch / FILE_EPOCHS))?;
-        let entries = self.entries(&File::open(path(&self.dir, number, REPORTS)).ok()?, epoch);
+        let file = File::open(path(&self.dir, number, REPORTS)).ok()?;
+        let entries = entries(&file, self.seats_in(&file).ok()?, epoch);
         let seats = entries.chunks(ENTRY_BYTES).zip(&roster.stations);
         Some(
             seats
@@ -153,20 +175,19 @@ impl ReportFiles {
         let (_writing, number) = (lock(&self.writing), epoch / FILE_EPOCHS);
         let path = path(&self.dir, number, REPORTS);
         self.require_room().map_err(at(&self.dir))?;
-        let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
-        let file = file.map_err(at(&path))?;
+        let (file, seats) = self.widened(&path, roster.stations.len()).map_err(at(&path))?;
         if lock(&self.numbers).insert(number) {
             // The file that was whole may have been lost.
             self.forget(number, Finding::Whole);
         }
         lock(&self.unsynced).insert(number);
-        let mut entries = self.entries(&file, epoch);
+        let mut entries = entries(&file, seats, epoch);
         for (entry, station) in entries.chunks_mut(ENTRY_BYTES).zip(&roster.stations) {
             if let Some(report) = reports.iter().find(|it| it.station == station.key) {
                 encode((epoch, roster.annex.scale), report, entry);
             }
         }
-        write_at(&file, &entries, self.offset(epoch)).map(drop).map_err(at(&path))
+        write_at(&file, &entries, offset(seats, epoch)).map(drop).map_err(at(&path))
     }
 
     pub(super) fn is_synced(&self) -> bool {
@@ -212,8 +233,11 @@ impl ReportFiles {
     /// Whether that is known of the file that holds this epoch.
     pub fn is(&self, finding: Finding, epoch: Epoch) -> bool {
         let path = |extension| path(&self.dir, epoch / FILE_EPOCHS, extension);
-        let full_bytes = FILE_EPOCHS * self.epoch_bytes();
-        let is_full = || fs::metadata(path(REPORTS)).is_ok_and(|it| it.len() >= full_bytes);
+        let full_bytes = self.seats as u64 * SEAT_BYTES;
+        let is_full = || {
+            fs::metadata(path(REPORTS))
+                .is_ok_and(|it| it.len() >= full_bytes && it.len().is_multiple_of(SEAT_BYTES))
+        };
         path(finding.extension()).exists() && (finding != Finding::Whole || is_full())
     }
 
@@ -253,6 +277,17 @@ impl ReportFiles {
         Finding::ALL.into_iter().for_each(|finding| self.forget(number, finding));
         Ok(())
     }
+}
+
+fn offset(seats: usize, epoch: Epoch) -> u64 {
+    epoch % FILE_EPOCHS * (seats * ENTRY_BYTES) as u64
+}
+
+/// An epoch's entries. Those that cannot be read stay zeros.
+fn entries(file: &File, seats: usize, epoch: Epoch) -> Vec<u8> {
+    let mut entries = vec![0; seats * ENTRY_BYTES];
+    file.read_exact_at(&mut entries, offset(seats, epoch)).ok();
+    entries
 }
 
 fn checksum((epoch, scale): (Epoch, Scale), station: NodeKey, body: &[u8]) -> [u8; 4] {

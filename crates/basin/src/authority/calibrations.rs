@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, ensure};
 use basin_protocol::orders::{Conditions, List, Step};
 use basin_protocol::roster::{Bequest, Calibration, Change, Gauge, KnownRoster, Rosters, Table};
-use basin_reading::{Datum, Epoch, NodeKey, Roster};
+use basin_reading::{Datum, Epoch, Member, NodeKey, Roster};
 
 /// A step, and the line of the list that asked for it.
 type Wish = (Option<usize>, Step);
@@ -37,9 +37,9 @@ pub fn joined(
             && !others.iter().any(|(_, it)| it.change == Change::Vacate(*leaver))
             && whole.tables.get(leaver).is_none_or(Option::is_none)
     };
-    let leavers = others.iter().filter_map(|(_, it)| Some(it.change.swap()?.0));
-    let mut seated = leavers.filter_map(|key| roster.stations.iter().find(|it| it.key == *key));
-    if let Some(leaver) = seated.find(|it| is_silenced(&it.key)) {
+    let leavers = others.iter().flat_map(|(_, it)| it.change.leaving_stations());
+    let seated = leavers.filter_map(|key| roster.stations.iter().find(|it| it.key == *key));
+    if let Some(leaver) = Vec::from_iter(seated).into_iter().find(|it| is_silenced(&it.key)) {
         ensure!(
             roster.annex.datum.is_none(),
             "the new datum of {} would silence {} until it is swapped. Give it a table on that datum \
@@ -49,17 +49,29 @@ pub fn joined(
         );
     } else {
         for (_, Step { change, conditions }) in &mut others {
-            let Some((&outgoing, incoming)) = change.swap() else { continue };
-            let (incoming, bequest) =
-                (incoming.clone(), change.bequest().cloned().unwrap_or_default());
-            let table = whole.tables.remove(&incoming.key).flatten();
-            let position = whole.positions.remove(&incoming.key);
-            if let Some(expiry) = expiries.remove(&Some(incoming.key)) {
-                conditions.expires_ms = conditions.expires_ms.min(expiry);
-            }
-            if table.is_some() || position.is_some() {
-                let gauge = Box::new(Gauge { datum: datum.clone(), table, position });
-                *change = Change::SwapCalibrated { outgoing, incoming, gauge, bequest };
+            let mut take_gauge = |incoming: &Member| {
+                let table = whole.tables.remove(&incoming.key).flatten();
+                let position = whole.positions.remove(&incoming.key);
+                if let Some(expiry) = expiries.remove(&Some(incoming.key)) {
+                    conditions.expires_ms = conditions.expires_ms.min(expiry);
+                }
+                (table.is_some() || position.is_some()).then(|| Gauge {
+                    datum: datum.clone(),
+                    table,
+                    position,
+                })
+            };
+            if let Change::Resize(resize) = change {
+                for (station, gauge) in &mut resize.joining {
+                    *gauge = take_gauge(station).unwrap_or_default();
+                }
+            } else if let Some((&outgoing, incoming)) = change.swap()
+                && let Some(gauge) = take_gauge(incoming)
+            {
+                let (incoming, bequest) =
+                    (incoming.clone(), change.bequest().cloned().unwrap_or_default());
+                *change =
+                    Change::SwapCalibrated { outgoing, incoming, gauge: gauge.into(), bequest };
             }
         }
     }
@@ -106,6 +118,13 @@ fn parts(change: &Change) -> Vec<Change> {
             };
             [swap].into_iter().chain(calibration).collect()
         }
+        Change::Resize(mut resize) => {
+            let gauges =
+                resize.joining.iter_mut().map(|(station, it)| std::mem::take(it).of(station.key));
+            let gauges =
+                Vec::from_iter(gauges.filter(|it| *it != Calibration::default()).map(Change::from));
+            [Change::Resize(resize)].into_iter().chain(gauges).collect()
+        }
         other => vec![other],
     }
 }
@@ -149,9 +168,16 @@ pub fn warn_of_raw_newcomers(before: &Roster, list: &List, after: &Roster) -> Ve
         before.annex.tables.contains_key(outgoing)
             && !after.annex.tables.contains_key(&incoming.key)
     });
+    let added = list.steps.iter().filter_map(|it| it.change.resize()).flat_map(|it| &it.joining);
+    let added = added.filter(|(it, _)| {
+        !before.annex.tables.is_empty() && !after.annex.tables.contains_key(&it.key)
+    });
     raw.map(|(_, it)| {
         format!("{} gets no table, though the station that it replaces has one", it.name)
     })
+    .chain(added.map(|(it, _)| {
+        format!("{} gets no table, though others of {} have one", it.name, after.reach)
+    }))
     .collect()
 }
 

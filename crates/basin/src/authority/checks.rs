@@ -8,8 +8,8 @@ use basin_cluster::{Timing, parse_station_name};
 use basin_protocol::orders::List;
 use basin_reading::{Member, Roster};
 
-use super::calibrations;
 use super::register::Register;
+use super::{calibrations, resizing};
 
 /// `others` are reaches that get no list. Returns warnings.
 pub fn check(lists: &[(Register, List)], others: &[Register]) -> Result<Vec<String>> {
@@ -27,6 +27,7 @@ pub fn check(lists: &[(Register, List)], others: &[Register]) -> Result<Vec<Stri
         warnings.extend(calibrations::check(&register.newest(), &outcome)?);
         warnings.extend(calibrations::warn_of_a_jump(register.rosters(), list, &outcome));
         warnings.extend(calibrations::warn_of_raw_newcomers(&register.newest(), list, &outcome));
+        warnings.extend(resizing::warn_of_the_period(&register.newest(), &outcome));
         check_holders(list, &outcome)?;
         // A new key ends the list at once, and with it the word to erase without anybody.
         ensure!(
@@ -49,8 +50,7 @@ pub fn check(lists: &[(Register, List)], others: &[Register]) -> Result<Vec<Stri
 }
 
 fn new_stations(list: &List) -> impl Iterator<Item = &Member> {
-    let newcomers = list.steps.iter().filter_map(|it| it.change.newcomer());
-    newcomers.filter(|(_, is_witness)| !is_witness).map(|(station, _)| station)
+    list.steps.iter().flat_map(|it| it.change.new_stations())
 }
 
 /// A gauge stands in one reach.

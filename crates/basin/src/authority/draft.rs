@@ -11,16 +11,18 @@ use basin_protocol::roster::{BadRoster, Calibration, Change};
 use basin_protocol::statement::Digest;
 use basin_reading::{Member, NodeKey, Roster};
 
-use super::changes::{displaces, leaver};
+use super::changes::{displaces, leavers};
 use super::register::Register;
 use super::request::{Action, Newcomer, Request, at_line};
 use super::standing::Standing;
 use super::succession::Succession;
-use super::{calibrations, rebuilding, words};
+use super::{calibrations, rebuilding, resizing, words};
 
 /// A cancellation skips so many numbers. It then kills unsent orders even if the signer has forgotten
 /// them, as after a restore.
 pub const NUMBERS_SKIPPED: u64 = 32;
+
+const NEEDLESS_WITHOUT: &str = "`without` means nothing here: give it a `retire` row";
 
 pub struct Draft {
     pub list: List,
@@ -76,11 +78,13 @@ pub fn draft(
     let last = standing.unfinished.as_ref().filter(|_| !cancels);
     let unfinished = last.map_or(&[][..], |it| &it.steps);
     let (wishes, without) = (Vec::new(), BTreeSet::new());
+    let seats = resizing::Rows::default();
     let mut drafter =
-        Drafter { register, standing, requests: &requests, unfinished, wishes, without };
+        Drafter { register, standing, requests: &requests, unfinished, wishes, without, seats };
     for request in &requests {
         drafter.take(request).map_err(|error| at_line(request.line, error))?;
     }
+    drafter.wishes.extend(std::mem::take(&mut drafter.seats).step(&register.newest())?);
     let asked = Vec::from_iter(drafter.wishes.iter().map(|(_, it)| it.change.clone()));
     let (retires, expires_ms) =
         (!drafter.without.is_empty(), standing.time_ms.saturating_add(valid_ms));
@@ -123,6 +127,7 @@ struct Drafter<'a> {
     /// Steps that are not in order yet, each with the line that asked for it.
     wishes: Vec<(Option<usize>, Step)>,
     without: BTreeSet<NodeKey>,
+    seats: resizing::Rows,
 }
 
 impl Drafter<'_> {
@@ -140,12 +145,15 @@ impl Drafter<'_> {
             );
             self.without.extend(&named);
         }
-        for mut change in self.changes(&request.action)? {
-            ensure!(
-                self.standing.has_key,
-                "{reach} has not made its key yet. Finish the founding, with `basin found` if need \
-                 be, or write a new charter"
-            );
+        let resizes = self.resize(request)?;
+        ensure!(!resizes || named.is_empty(), "{NEEDLESS_WITHOUT}");
+        let changes = self.changes(&request.action)?;
+        ensure!(
+            self.standing.has_key || (changes.is_empty() && !resizes),
+            "{reach} has not made its key yet. Finish the founding, with `basin found` if need \
+             be, or write a new charter"
+        );
+        for mut change in changes {
             if request.is_a_rebuild {
                 let (lost, heir) = change.swap().context("only a station's seat is rebuilt")?;
                 change = rebuilding::change(self.standing, *lost, heir.clone())?;
@@ -162,6 +170,34 @@ impl Drafter<'_> {
         Ok(())
     }
 
+    /// Returns whether it is a row that adds or drops a station. One that is fulfilled already adds nothing.
+    fn resize(&mut self, request: &Request) -> Result<bool> {
+        match &request.action {
+            Action::AddStation(station) if self.has_joined(station)? => {
+                _ = self.seated(station.name(), false)?
+            }
+            Action::AddStation(station) => self.seats.add(request, entry(station))?,
+            Action::DropStation(name) => {
+                let (register, roster) = (self.register, self.register.newest());
+                let station = register
+                    .last_named(name)
+                    .with_context(|| format!("{name} has no seat in {} yet", roster.reach))?;
+                ensure!(
+                    !register.is_witness(&station.key),
+                    "`in` is missing. To take a witness out, give the `action` remove-witness"
+                );
+                if [station.key, station.key.vacated()]
+                    .iter()
+                    .any(|it| roster.station_seat(it).is_some())
+                {
+                    self.seats.drop(request, station)?;
+                }
+            }
+            _ => return Ok(false),
+        }
+        Ok(true)
+    }
+
     fn changes(&self, action: &Action) -> Result<Vec<Change>> {
         let register = self.register;
         Ok(match action {
@@ -173,7 +209,9 @@ impl Drafter<'_> {
             Action::AddWitness(newcomer) if self.has_joined(newcomer)? => {
                 let (name, key) = (newcomer.name(), self.seated(newcomer.name(), true)?);
                 ensure!(
-                    self.steps_before().all(|it| leaver(&it.change) != key),
+                    self.steps_before()
+                        .flat_map(|it| leavers(&it.change))
+                        .all(|it| Some(it) != key),
                     "an earlier row or an unfinished order removes {name}. To keep it, leave that row \
                      out, or `cancel` that order"
                 );
@@ -200,7 +238,9 @@ impl Drafter<'_> {
                 let positions = [(self.key_to_come(station)?, *position)].into();
                 vec![Calibration { positions, ..Calibration::default() }.into()]
             }
-            Action::Retire | Action::Cancel => Vec::new(),
+            Action::AddStation(_) | Action::DropStation(_) | Action::Retire | Action::Cancel => {
+                Vec::new()
+            }
         })
     }
 
@@ -250,7 +290,7 @@ impl Drafter<'_> {
 
     /// Whether an earlier run of these rows has replaced this station.
     fn is_swapped_out(&self, name: &str) -> bool {
-        let swaps_it = |it: &&Request| matches!(&it.action, Action::Swap { outgoing, .. } if outgoing.eq_ignore_ascii_case(name));
+        let swaps_it = |it: &&Request| matches!(&it.action, Action::Swap { outgoing, .. } | Action::DropStation(outgoing) if outgoing.eq_ignore_ascii_case(name));
         self.register.member(name).is_none() && self.requests.iter().any(swaps_it)
     }
 
@@ -286,9 +326,9 @@ impl Drafter<'_> {
     /// Likewise for a member that is to leave. One that has yet to join has not left.
     fn leaving(&self, name: &str, is_witness: bool) -> Result<Option<NodeKey>> {
         let key = self.seated(name, is_witness)?;
-        let mut newcomers = self.steps_before().filter_map(|it| it.change.newcomer());
+        let mut newcomers = self.newcomers();
         ensure!(
-            key.is_some() || !newcomers.any(|(it, _)| it.name.eq_ignore_ascii_case(name)),
+            key.is_some() || !newcomers.any(|it| it.name.eq_ignore_ascii_case(name)),
             "an earlier row or an unfinished order brings {name} in. To keep it out, leave that row \
              out, or `cancel` that order"
         );
@@ -300,11 +340,16 @@ impl Drafter<'_> {
         self.unfinished.iter().chain(self.wishes.iter().map(|(_, it)| it))
     }
 
+    /// Those that they bring in.
+    fn newcomers(&self) -> impl Iterator<Item = &Member> {
+        let listed = self.steps_before().flat_map(|it| it.change.newcomers());
+        listed.map(|(it, _)| it).chain(self.seats.joining())
+    }
+
     /// Of a member, or of a newcomer of an earlier row or an unfinished order.
     fn key_to_come(&self, name: &str) -> Result<NodeKey> {
-        let newcomers = self.steps_before().filter_map(|it| it.change.newcomer());
-        let newcomer = newcomers.filter(|(it, _)| it.name == name).last();
-        newcomer.map_or_else(|| self.register.key_of(name), |(it, _)| Ok(it.key))
+        let newcomer = self.newcomers().filter(|it| it.name == name).last();
+        newcomer.map_or_else(|| self.register.key_of(name), |it| Ok(it.key))
     }
 
     /// Whether a new step takes the place of this unfinished one. The addition of a witness and the
@@ -395,7 +440,7 @@ fn conditions(change: &Change, request: &Request, named: &BTreeSet<NodeKey>) -> 
         Change::WireVersion(_) => Conditions { excused, ..usual },
         Change::AddWitness(_) => usual,
         _ => {
-            ensure!(named.is_empty(), "`without` means nothing here: give it a `retire` row");
+            ensure!(named.is_empty(), "{NEEDLESS_WITHOUT}");
             Conditions { is_guarded: change.swap().is_some() && request.is_guarded, ..usual }
         }
     })

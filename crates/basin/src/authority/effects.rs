@@ -22,15 +22,24 @@ const SHARING_PATIENCE: Duration = Duration::from_secs(10);
 pub async fn see_through(courier: &mut Courier, generations: &[u64]) -> Result<()> {
     for &generation in generations {
         match courier.roster(generation)?.amendment.as_ref().map(|it| &it.change) {
-            Some(
-                Change::SwapStation { incoming, .. } | Change::SwapCalibrated { incoming, .. },
-            ) => await_share(courier, generation, incoming).await?,
             Some(Change::RemoveWitness(leaver)) => {
                 let leaver = courier.register.name_of(leaver);
                 await_release(courier, generation, &leaver).await?;
                 tell_of_few_parts(courier, generation).await?;
             }
-            _ => {}
+            Some(change) => {
+                for incoming in change.new_stations() {
+                    await_share(courier, generation, incoming).await?;
+                }
+                // A list that only drops stations is not done while the leavers are needed to sign.
+                while change.resize().is_some()
+                    && courier.proofs.sharings().last().is_none_or(|it| it.generation < generation)
+                {
+                    let hearsay = courier.ask().await?;
+                    courier.pause("a sharing of the present stations", &hearsay).await?;
+                }
+            }
+            None => {}
         }
     }
     Ok(())

@@ -35,6 +35,7 @@ mod rebuilding;
 pub mod recover;
 pub mod register;
 mod request;
+mod resizing;
 pub mod retire;
 mod routing;
 pub mod sheet;
@@ -60,7 +61,7 @@ pub enum Command {
     /// Show, sign or send orders of the authority, for a basin whose sites keep their own secrets
     #[command(subcommand)]
     Order(order::Command),
-    /// Replace stations or witnesses by new ones, under the same group key
+    /// Replace stations or witnesses, or add and drop stations, under the same group key
     Swap(swap::Args),
     /// Change delta, the tolerance or the authority's key of running reaches
     Set(amend::SetArgs),

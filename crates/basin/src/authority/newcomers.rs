@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use basin_cluster::newcomer::Place;
 use basin_cluster::{Launch, Layout, Manifest, Plan, newcomer, pack_newcomer};
 
 use super::request::{Action, Newcomer, Request, at_line};
@@ -24,8 +25,12 @@ pub fn provide(
         else {
             continue;
         };
-        let replaces = request.action.member().and_then(|it| courier.register.last_named(it));
-        let replaces = replaces.map(|it| it.name.as_str());
+        let leaver = request.action.member().and_then(|it| courier.register.last_named(it));
+        let replaces = match (leaver, &request.action) {
+            (Some(leaver), _) => Place::Of(&leaver.name),
+            (None, Action::AddStation(_)) => Place::Station(courier.reach),
+            (None, _) => Place::Witness,
+        };
         newcomer::check(&plan, name, replaces).map_err(|it| at_line(request.line, it))?;
         let key = courier.state().founding.and_then(|it| it.group_key());
         let key = key.with_context(|| format!("{} has not made its key yet", courier.reach))?;
@@ -37,8 +42,9 @@ pub fn provide(
         let entry =
             seated(name).map_or_else(|| newcomer::provision(layout, name, *replaces, keys), Ok)?;
         for request in requests.iter_mut() {
-            if let Action::Swap { incoming, .. } | Action::AddWitness(incoming) =
-                &mut request.action
+            if let Action::Swap { incoming, .. }
+            | Action::AddStation(incoming)
+            | Action::AddWitness(incoming) = &mut request.action
                 && incoming.name() == name
             {
                 *incoming = Newcomer::Entry(entry.clone());

@@ -12,6 +12,7 @@ use super::checks::check;
 use super::draft::{Draft, draft};
 use super::register::Register;
 use super::request::Request;
+use super::resizing::Lowering;
 use super::routing::route;
 use super::sheet::{self, Identities};
 use super::stages::{Excused, Prospect};
@@ -37,6 +38,8 @@ pub struct Args {
     validity: Validity,
     #[command(flatten)]
     excused: Excused,
+    #[command(flatten)]
+    lowering: Lowering,
     /// A relay or witness to ask for rosters, if the witnesses known here have all left
     #[arg(long, value_name = "URL")]
     server: Vec<String>,
@@ -120,7 +123,8 @@ pub async fn run(args: Args) -> Result<()> {
     } else {
         Identities::Entries { desk: &args.dir }
     };
-    let requests = sheet::read(&args.list, identities)?;
+    let mut requests = sheet::read(&args.list, identities)?;
+    args.lowering.allow(&mut requests);
     ensure!(!requests.is_empty(), "{} lists no change", args.list.display());
     warn_of_missing_reaches(&args.dir).await;
 

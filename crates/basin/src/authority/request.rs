@@ -19,6 +19,8 @@ pub struct Request {
     pub despite_lacking_history: bool,
     /// The operator's word that a swap's leaver is lost, and that its newcomer is to inherit its share (K9).
     pub is_a_rebuild: bool,
+    /// The operator's word that its list may leave the reach with fewer stations (O15).
+    pub may_lower_threshold: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -29,6 +31,8 @@ pub enum Action {
         incoming: Newcomer,
     },
     Vacate(String),
+    AddStation(Newcomer),
+    DropStation(String),
     AddWitness(Newcomer),
     RemoveWitness(String),
     Move {
@@ -73,16 +77,25 @@ impl Action {
         match self {
             Self::Swap { outgoing: name, .. }
             | Self::Vacate(name)
+            | Self::DropStation(name)
             | Self::RemoveWitness(name)
             | Self::Move { name, .. }
             | Self::Locate { station: name, .. }
             | Self::Calibrate { station: name, .. } => Some(name),
-            Self::AddWitness(_) | Self::Set(_) | Self::Retire | Self::Cancel => None,
+            Self::AddStation(_)
+            | Self::AddWitness(_)
+            | Self::Set(_)
+            | Self::Retire
+            | Self::Cancel => None,
         }
     }
 
     pub fn newcomer(&self) -> Option<&Newcomer> {
-        let (Self::Swap { incoming, .. } | Self::AddWitness(incoming)) = self else { return None };
+        let (Self::Swap { incoming, .. } | Self::AddStation(incoming) | Self::AddWitness(incoming)) =
+            self
+        else {
+            return None;
+        };
         Some(incoming)
     }
 }
@@ -97,6 +110,7 @@ impl From<Action> for Request {
             is_guarded: false,
             despite_lacking_history: false,
             is_a_rebuild: false,
+            may_lower_threshold: false,
         }
     }
 }

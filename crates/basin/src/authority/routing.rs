@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
+use basin_cluster::parse_station_name;
 use basin_protocol::orders::List;
 use basin_protocol::roster::Change;
 use basin_reading::ReachId;
@@ -73,6 +74,22 @@ fn reaches_of(
                 list(&reaches)
             );
             reaches
+        }
+        None if let Action::AddStation(station) = &request.action => {
+            let name = station.name();
+            match (request.reach, parse_station_name(name)) {
+                (None, Ok((reach, _))) => {
+                    ensure!(
+                        scope.contains(&reach),
+                        "this basin has no reach {reach}, for {name} to join"
+                    );
+                    vec![reach]
+                }
+                _ if scope.len() == 1 => scope,
+                _ => bail!(
+                    "the name {name} does not tell which reach it is to join: give the `reach`"
+                ),
+            }
         }
         None if matches!(request.action, Action::Set(Change::Recalibrate(_)))
             && scope.len() > 1 =>

@@ -36,7 +36,8 @@ pub enum Identities<'a> {
 }
 
 pub fn read(path: &Path, identities: Identities) -> Result<Vec<Request>> {
-    let is_header = |columns: &[String]| columns.iter().any(|it| it == "action" || it == "out");
+    let is_header =
+        |columns: &[String]| columns.iter().any(|it| it == "action" || it == "out" || it == "in");
     let table = read_table(path, is_header, "out,in")?;
     let dir = path.parent().unwrap_or(Path::new(""));
     let request = |row: &Row| {
@@ -138,11 +139,17 @@ impl<'a> Cells<'a> {
             is_guarded,
             despite_lacking_history,
             is_a_rebuild,
+            may_lower_threshold: false,
         })
     }
 
     fn action(&mut self, verb: &str, dir: &Path, identities: Identities) -> Result<Action> {
+        let has = |column| self.unused.contains_key(column);
         Ok(match keyword(verb).as_str() {
+            "swap" if has("in") && !has("out") => {
+                Action::AddStation(newcomer(self.need("in")?, dir, identities)?)
+            }
+            "swap" if has("out") && !has("in") => Action::DropStation(self.need("out")?.into()),
             "swap" | "rebuild" => Action::Swap {
                 outgoing: self.need("out")?.into(),
                 incoming: newcomer(self.need("in")?, dir, identities)?,

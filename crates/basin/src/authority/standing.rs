@@ -11,7 +11,7 @@ use basin_protocol::orders::{List, Step};
 use basin_protocol::roster::EntryId;
 use basin_reading::NodeKey;
 
-use super::changes::leaver;
+use super::changes::leavers;
 use super::register::Register;
 use crate::operate::fleet;
 
@@ -59,7 +59,7 @@ impl Standing {
     /// The stations that an unfinished `retire` goes without. A step may yet make the sharing old.
     pub fn unfinished_erasure(&self) -> Option<&BTreeSet<NodeKey>> {
         let list = self.unfinished.as_ref().filter(|it| !it.without.is_empty())?;
-        let has_a_leaver = list.steps.iter().any(|it| leaver(&it.change).is_some());
+        let has_a_leaver = list.steps.iter().any(|it| leavers(&it.change).next().is_some());
         (self.old_sharing.is_some() || has_a_leaver).then_some(&list.without)
     }
 

@@ -10,6 +10,7 @@ use basin_cluster::{Plan, Role};
 use super::office::{Office, OfficeArgs};
 use super::register::Register;
 use super::request::{Action, Newcomer, Request};
+use super::resizing::Lowering;
 use super::retire::Absent;
 use super::sheet::{self, Identities};
 use super::stages::Excused;
@@ -27,7 +28,8 @@ pub struct Args {
     incoming: Option<String>,
     #[command(flatten)]
     table: NewTable,
-    /// A CSV file with the header `out,in`, and any number of swaps for any reaches
+    /// A CSV file with the header `out,in`, and any number of swaps for any reaches. A row with no `out`
+    /// adds a station, and one with no `in` drops it
     #[arg(long, value_name = "FILE", conflicts_with_all = ["outgoing", "incoming", "table"])]
     list: Option<PathBuf>,
     #[command(flatten)]
@@ -36,6 +38,8 @@ pub struct Args {
     absent: Absent,
     #[command(flatten)]
     excused: Excused,
+    #[command(flatten)]
+    lowering: Lowering,
 }
 
 #[derive(clap::Args)]
@@ -81,6 +85,7 @@ pub async fn run(mut args: Args) -> Result<()> {
     }
     requests.iter_mut().try_for_each(|it| args.add_options(it, &office.plan))?;
 
+    args.lowering.allow(&mut requests);
     let mut requests = office.route(&requests).await?;
     let reaches = Vec::from_iter(requests.iter().filter_map(|it| it.reach));
     let (_locks, mut couriers) = office.couriers(&reaches).await?;

@@ -8,7 +8,7 @@ use basin_protocol::orders::{List, bears_a_leavers_disk};
 use basin_protocol::roster::{Bequest, Change};
 use basin_reading::NodeKey;
 
-use super::changes::leaver;
+use super::changes::leavers;
 use super::draft::{Draft, draft};
 use super::register::Register;
 use super::request::Request;
@@ -19,15 +19,17 @@ use crate::shared::system::note;
 /// The steps that take out a station whose disk counts against the key, with that station.
 fn exposed_leavers(register: &Register, standing: &Standing, list: &List) -> Vec<(usize, NodeKey)> {
     let (roster, mut leavers) = (register.newest(), Vec::new());
-    for (index, step) in list.steps.iter().enumerate().filter(|(_, it)| !it.conditions.is_guarded) {
+    for (index, step) in list.steps.iter().enumerate() {
         let counts = |key: &NodeKey| {
             let is_new = leavers.iter().all(|(_, it)| it != key);
             is_new
+                && !step.conditions.guards(&step.change, key)
                 && roster.station_seat(key).is_some()
                 && !key.is_vacant()
                 && !standing.barred.contains(key)
         };
-        leavers.extend(leaver(&step.change).filter(counts).map(|key| (index, key)));
+        let exposed = Vec::from_iter(step.change.leaving_stations().copied().filter(counts));
+        leavers.extend(exposed.into_iter().map(|key| (index, key)));
     }
     leavers
 }
@@ -38,14 +40,14 @@ fn after_an_erasure(
     standing: &Standing,
     Draft { list, fresh, .. }: &Draft,
 ) -> Vec<(usize, NodeKey)> {
-    let must_wait = |(earlier, (index, key)): &(usize, (usize, NodeKey))| {
-        (*earlier > 0 || standing.with_old_shares.contains(key))
+    let leavers = exposed_leavers(register, standing, list);
+    let must_wait = |(index, key): &(usize, NodeKey)| {
+        (leavers[0].0 < *index || standing.with_old_shares.contains(key))
             && fresh.contains(index)
             && list.steps[*index].change.bequest().is_none()
             && !matches!(list.steps[*index].change, Change::Vacate(_))
     };
-    let leavers = exposed_leavers(register, standing, list).into_iter().enumerate();
-    leavers.filter(must_wait).map(|(_, it)| it).collect()
+    leavers.iter().copied().filter(must_wait).collect()
 }
 
 /// Whether one absent station could hold up a swap that is asked for.
@@ -54,23 +56,40 @@ pub fn needs_an_erasure(register: &Register, standing: &Standing, draft: &Draft)
         || !must_be_running(register, standing, draft).is_empty()
 }
 
-/// The leavers of the swaps that are asked for, if the reach is of odd size and so bears no leaver's disk.
+/// The leavers of the steps that are asked for, where the reach does not bear their disks: in a reach of
+/// odd size, and where several leave at once.
 fn must_be_running(register: &Register, standing: &Standing, draft: &Draft) -> Vec<NodeKey> {
-    let is_at_risk = |(index, _): &(usize, NodeKey)| {
-        !bears_a_leavers_disk(&register.newest())
+    let (leavers, borne) =
+        (exposed_leavers(register, standing, &draft.list), borne_disks(register));
+    let is_at_risk = |(index, _): &&(usize, NodeKey)| {
+        let change = &draft.list.steps[*index].change;
+        leavers.iter().filter(|it| it.0 == *index).count() > borne
             && draft.fresh.contains(index)
-            && draft.list.steps[*index].change.swap().is_some()
-            && draft.list.steps[*index].change.bequest().is_none()
+            && !matches!(change, Change::Vacate(_))
+            && change.bequest().is_none()
     };
-    let leavers = exposed_leavers(register, standing, &draft.list).into_iter();
-    leavers.filter(is_at_risk).map(|(_, key)| key).collect()
+    leavers.iter().filter(is_at_risk).map(|(_, key)| *key).collect()
+}
+
+fn borne_disks(register: &Register) -> usize {
+    bears_a_leavers_disk(&register.newest()).into()
 }
 
 /// Why a swap that is asked for cannot go ahead as things stand, if one cannot.
 pub fn obstacle(register: &Register, standing: &Standing, draft: &Draft) -> Option<String> {
     let (reach, list) = (register.reach(), &draft.list);
-    let leavers = must_be_running(register, standing, draft);
-    if let Some(dead) = leavers.iter().find(|it| standing.absent.contains(it)) {
+    let at_risk = must_be_running(register, standing, draft);
+    let dead = Vec::from_iter(at_risk.iter().filter(|it| standing.absent.contains(it)));
+    if dead.len() > 1 {
+        return Some(format!(
+            "{} are not running, or hold no current share, so they may never erase their disks. Those would \
+             give the key to {} liars, even after a `retire`. Bring them back. If their disks are guarded, \
+             say so with --despite-old-shares or in the list's column `guarded`",
+            names(register, list, dead),
+            register.newest().quorum().max_faulty()
+        ));
+    }
+    if let Some(dead) = dead.get(borne_disks(register)) {
         return Some(format!(
             "{} is not running, or holds no current share, so it may never erase its disk. {reach} has \
              an odd number of stations, so that disk alone would give the key to {} liars, even after a \
@@ -81,7 +100,7 @@ pub fn obstacle(register: &Register, standing: &Standing, draft: &Draft) -> Opti
         ));
     }
     after_an_erasure(register, standing, draft).iter().find_map(|(index, key)| {
-        let gone = Vec::from_iter(list.steps[..*index].iter().filter_map(|it| leaver(&it.change)));
+        let gone = Vec::from_iter(list.steps[..*index].iter().flat_map(|it| leavers(&it.change)));
         let is_awaited = |it: &&NodeKey| !gone.contains(it) && !list.without.contains(it);
         let awaited = Vec::from_iter(standing.absent.difference(&standing.barred).filter(is_awaited));
         let will_be_erased = awaited.is_empty() && !standing.absent.contains(key) && !(gone.is_empty() && list.without.is_empty());
@@ -114,7 +133,11 @@ pub async fn check_shares(
 ) -> Result<()> {
     let (draft, mut standing) = (draft(register, standing, requests, 0)?, standing.clone());
     let (reach, roster, steps) = (register.reach(), register.newest(), &draft.list.steps);
-    let swaps = draft.fresh.iter().map(|it| &steps[*it].change).filter(|it| it.swap().is_some());
+    let swaps = draft
+        .fresh
+        .iter()
+        .map(|it| &steps[*it].change)
+        .filter(|it| it.swap().is_some() || it.resize().is_some());
     let swaps = Vec::from_iter(swaps);
     if swaps.is_empty() {
         return Ok(());
@@ -122,13 +145,16 @@ pub async fn check_shares(
     // A station that has not confirmed the newest sharing may still deal from an older one.
     standing.absent.clear();
     standing.name_the_unheard(register).await;
-    let at_hand = standing.state.shares_at_hand(register.rosters(), |sharing, seat, dealer| {
-        let is_left = |it: &Bequest| it.sharings().any(|it| it == sharing.keep());
-        let mut of_the_seat = steps.iter().filter(|it| it.change.seat_in(&roster) == Some(seat));
-        of_the_seat.any(|it| it.change.bequest().is_some_and(is_left))
-            || (standing.linked.contains(dealer) && !standing.absent.contains(dealer))
-    });
-    let needed = roster.quorum().honest_alone();
+    let (at_hand, needed) =
+        standing.state.shares_at_hand(register.rosters(), |sharing, seat, dealer| {
+            let is_left = |it: &Bequest| it.sharings().any(|it| it == sharing.keep());
+            let seat = register.rosters().follow_seat(seat, sharing.generation, roster.generation);
+            let mut of_the_seat =
+                steps.iter().filter(|it| seat.is_some() && it.change.seat_in(&roster) == seat);
+            of_the_seat.any(|it| it.change.bequest().is_some_and(is_left))
+                || (standing.linked.contains(dealer) && !standing.absent.contains(dealer))
+        });
+
     if at_hand < needed {
         let lack =
             format!("only {at_hand} shares of {reach} are within reach, and it takes {needed}");

@@ -6,8 +6,8 @@ use basin_protocol::orders::{List, Step};
 use basin_protocol::roster::Change;
 use basin_reading::NodeKey;
 
-use super::calibrations;
 use super::register::Register;
+use super::{calibrations, resizing};
 use crate::shared::desk_files::fingerprint;
 use crate::shared::settings::Tolerance;
 use crate::shared::show;
@@ -19,7 +19,7 @@ pub fn names<'a>(
     keys: impl IntoIterator<Item = &'a NodeKey>,
 ) -> String {
     let name = |key: &NodeKey| {
-        let mut newcomers = list.steps.iter().filter_map(|it| it.change.newcomer());
+        let mut newcomers = list.steps.iter().flat_map(|it| it.change.newcomers());
         let newcomer = newcomers.find(|(it, _)| it.key == *key);
         newcomer.map_or_else(|| register.name_of(key), |(it, _)| it.name.clone())
     };
@@ -45,6 +45,7 @@ pub fn change(register: &Register, list: &List, change: &Change) -> String {
         Change::Readdress { member, peer, http } => {
             format!("move {} to {}", name(member), place(peer, http))
         }
+        Change::Resize(resize) => resizing::summary(resize),
         Change::Recover(it) => format!("carry out recovery {}", it.number),
         Change::Settings(_) => "change several settings".into(),
         Change::DeltaMs(delta_ms) => format!("set delta_ms to {delta_ms}"),
@@ -79,7 +80,7 @@ pub fn list(register: &Register, list: &List, taken_back: &[Change]) -> String {
         lines.push(format!("  Erase old shares without {}.", names(register, list, &list.without)));
         lines.push(format!(
             "       YOU VOUCH that these, the liars and the vacant seats are {} at most. Otherwise the key may be lost",
-            roster.quorum().max_faulty()
+list.preview(register.rosters()).map_or(roster.quorum(), |it| it.quorum()).max_faulty()
         ));
     }
     for old in taken_back {
@@ -97,10 +98,10 @@ fn particulars(
     Step { change, conditions }: &Step,
 ) -> Vec<String> {
     let mut lines = Vec::new();
-    lines.extend(change.newcomer().map(|(it, _)| format!("{} has the key {}", it.name, it.key)));
-    lines.extend(
-        change.newcomer().map(|(it, _)| format!("and the fingerprint {}", fingerprint(it))),
-    );
+    for (it, _) in change.newcomers() {
+        lines.push(format!("{} has the key {}", it.name, it.key));
+        lines.push(format!("and the fingerprint {}", fingerprint(it)));
+    }
     match change {
         Change::Calibrate { table: Some(table), .. } => lines.push(calibrations::points(table)),
         Change::Recalibrate(calibration) | Change::OldRecalibrate(calibration) => {
@@ -112,6 +113,7 @@ fn particulars(
                 incoming.name.clone()
             }));
         }
+        Change::Resize(resize) => lines.extend(resizing::particulars(register, list, resize)),
         Change::Vacate(_) => {
             lines.push("its share counts as a liar's until the old shares are erased".into())
         }
@@ -134,7 +136,9 @@ fn particulars(
             "YOU VOUCH that its archive is kept, for the others may lack some history".into(),
         );
     }
-    if !conditions.excused.is_empty() {
+    if !conditions.excused.is_empty() && change.resize().is_some() {
+        lines.push(format!("YOU VOUCH that the disks of {} are locked away until the old shares are erased, and then destroyed", names(register, list, &conditions.excused)));
+    } else if !conditions.excused.is_empty() {
         let risk = match change {
             Change::WireVersion(_) => "who are out until they speak it",
             _ => "who may then be unable to get a lost share back",

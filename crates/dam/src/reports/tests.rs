@@ -130,10 +130,38 @@ fn a_source_that_withholds_the_witnesses_answers_cannot_hide_leavers_for_long() 
     let mut reports = vouched();
     tell(&mut reports, 100..101, 600_000, 0);
     let leavers = [149_999, 150_000, 600_000].map(|ms| reports.unseen_leavers(ms));
-    assert_eq!(leavers, [0, 1, 8].map(Some));
+    assert_eq!(leavers, [Some(0), None, None]);
     tell(&mut reports, 101..102, 600_000, 0);
     tell(&mut reports, 100..104, 5, 0);
     assert_eq!(reports.unseen_leavers(600_000), Some(0));
+}
+
+/// The reach has grown from 6 to 30, and four of the first six now lie. A source shows the old voucher.
+#[test]
+fn a_voucher_from_before_a_resize_lapses_though_the_witnesses_answer() {
+    let mut reports = Reports::default();
+    reports.vouch(&voucher(0, 0, 0..6), &VouchedAnnex::default());
+    tell(&mut reports, 100..104, 0, 0);
+    give(&mut reports, 0..4, EPOCH, 9000);
+    tell(&mut reports, 100..104, 149_000, 1);
+    assert!(reports.bracket(EPOCH, 149_999).is_some(), "the old size's limit holds so long");
+    assert_eq!(reports.bracket(EPOCH, 150_000), None);
+
+    // Nor does a later voucher bring the old one back for the epoch before its date.
+    reports.vouch(&voucher(2, EPOCH + 1, 0..30), &VouchedAnnex::default());
+    tell(&mut reports, 100..104, 150_000, 2);
+    assert_eq!(reports.bracket(EPOCH, 150_000), None);
+}
+
+#[test]
+fn each_epoch_has_the_bracket_of_its_own_size() {
+    let mut reports = Reports::default();
+    reports.vouch(&voucher(0, 0, 0..6), &VouchedAnnex::default());
+    reports.vouch(&voucher(1, EPOCH, 0..30), &VouchedAnnex::default());
+    tell(&mut reports, 100..104, 0, 1);
+    give(&mut reports, 0..3, EPOCH - 1, 1450);
+    give(&mut reports, 0..14, EPOCH, 1450);
+    assert_eq!((bound(&reports, EPOCH - 1), bound(&reports, EPOCH)), (Some((0, 3)), None));
 }
 
 /// Stations that have yet to learn of a calibration report on the old scale after its date.
@@ -141,12 +169,14 @@ fn a_source_that_withholds_the_witnesses_answers_cannot_hide_leavers_for_long() 
 fn reports_that_a_calibration_has_voided_count_for_no_bracket_once_the_dam_knows_of_it() {
     let scale = Scale { from_epoch: EPOCH };
     // The dam may also learn of the calibration only by the roster after it.
-    for next in [voucher(1, EPOCH, 0..30), voucher(2, EPOCH + 1, 0..30)] {
+    for (next, earlier) in
+        [(voucher(1, EPOCH, 0..30), Some((0, 16))), (voucher(2, EPOCH + 1, 0..30), None)]
+    {
         let mut reports = vouched();
         give(&mut reports, 0..16, EPOCH - 1, 1450);
         give(&mut reports, 0..16, EPOCH, 1450);
         reports.vouch(&next, &VouchedAnnex { scale, ..VouchedAnnex::default() });
-        assert_eq!((bound(&reports, EPOCH - 1), bound(&reports, EPOCH)), (Some((0, 16)), None));
+        assert_eq!((bound(&reports, EPOCH - 1), bound(&reports, EPOCH)), (earlier, None));
         give(&mut reports, 0..16, EPOCH, 1450);
         assert_eq!(bound(&reports, EPOCH), None);
     }

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use basin_reading::{Epoch, NodeKey, SignedPage};
+use basin_reading::{Epoch, NodeKey, Quorum, SignedPage};
 use serde::{Deserialize, Serialize};
 
 use super::Refutation;
@@ -90,6 +90,11 @@ pub(super) fn rank(record: &Record, latest: Option<&Erasure>) -> impl Ord + use<
     (Recovery::number_at(entry.slot), kept_slot, entry.slot)
 }
 
+/// A sharing from before a resize has thresholds of its own.
+pub(super) fn quorum_of(sharing: &SharingRef, rosters: &Rosters) -> Quorum {
+    rosters.get(sharing.generation).unwrap_or(rosters.newest()).quorum()
+}
+
 fn include<T: PartialEq>(all: &mut Vec<T>, more: impl IntoIterator<Item = T>) {
     for item in more {
         if !all.contains(&item) {
@@ -150,9 +155,15 @@ impl Evidence {
         include(&mut seen, records.iter().filter_map(|(it, _)| Some(it.state.sharings.last()?.id)));
 
         let rosters = branches.swap_remove(at);
-        let held = record.state.sharings.iter().map(|it| self.holders_of(it, &rosters));
-        let holders = held.max_by_key(BTreeMap::len).unwrap_or_default();
-        let (slot, needed) = (record.entry.slot, rosters.newest().quorum().honest_alone());
+        let held = record
+            .state
+            .sharings
+            .iter()
+            .map(|it| (self.holders_of(it, &rosters), quorum_of(it, &rosters).honest_alone()));
+        let best = held.max_by_key(|(holders, needed)| (holders.len() >= *needed, holders.len()));
+        let (holders, needed) =
+            best.unwrap_or((BTreeMap::new(), rosters.newest().quorum().honest_alone()));
+        let slot = record.entry.slot;
         if holders.len() < needed {
             return Err(Lacking::Holders { slot, holders: holders.len(), needed });
         }
@@ -193,8 +204,9 @@ impl Evidence {
     /// Whether this chain proves the erasure, and a quorum of its stations now hold the kept sharing.
     fn is_held_on(&self, chain: &Rosters, erasure: &Erasure) -> bool {
         let Keep { generation, sharing: id } = erasure.keep();
-        let holders = self.holders_of(&SharingRef { id, generation, made_ms: 0 }, chain);
-        erasure.check(chain) == Ok(true) && holders.len() >= chain.newest().quorum().honest_alone()
+        let kept = SharingRef { id, generation, made_ms: 0 };
+        erasure.check(chain) == Ok(true)
+            && self.holders_of(&kept, chain).len() >= quorum_of(&kept, chain).honest_alone()
     }
 
     pub(super) fn holders_of(

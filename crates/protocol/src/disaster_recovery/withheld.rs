@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use basin_reading::{Page, SignedPage};
 
 use super::Evidence;
+use super::evidence::quorum_of;
 use crate::log::{Deed, Entry, Log, SharingRef, State};
 use crate::machine::Ledger;
 use crate::roster::{EntryId, Rosters};
@@ -36,7 +37,7 @@ impl Evidence {
         state.erasure.take_if(|id| is_withheld(id));
         // Evidence has room for few results. An honest holder of a share has its result too.
         let has_an_honest_holder = |it: &SharingRef| {
-            self.holders_of(it, rosters).len() >= rosters.newest().quorum().one_honest()
+            self.holders_of(it, rosters).len() >= quorum_of(it, rosters).one_honest()
         };
         state.sharings.retain(|it| !is_withheld(&it.id) || has_an_honest_holder(it));
 

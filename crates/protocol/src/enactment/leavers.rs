@@ -8,30 +8,29 @@ use crate::orders::{Step, Wait, bears_a_leavers_disk};
 use crate::roster::Change;
 
 impl Review<'_> {
-    /// The station that this step takes out, unless its disk is guarded or counts among the liars' anyway.
-    pub(super) fn unguarded_leaver(&self, step: &Step) -> Option<&Member> {
-        let leaver = match &step.change {
-            Change::Vacate(leaver) => leaver,
-            other => other.swap()?.0,
-        };
-        let counts = !step.conditions.is_guarded && !self.state.barred.contains(leaver);
-        self.rosters.newest().stations.iter().find(|it| it.key == *leaver && counts).map(|it| &**it)
+    /// The stations that this step takes out, unless their disks are guarded or count among the liars' anyway.
+    pub(super) fn unguarded_leavers(&self, Step { change, conditions }: &Step) -> Vec<&Member> {
+        let counts =
+            |it: &&NodeKey| !conditions.guards(change, it) && !self.state.barred.contains(it);
+        let seated =
+            |key: &NodeKey| self.rosters.newest().stations.iter().find(|it| it.key == *key);
+        change.leaving_stations().filter(counts).filter_map(seated).map(|it| &**it).collect()
     }
 
     /// The disks of two leavers and 14 liars would make the key.
     pub(super) fn judge_old_shares(&self, step: &Step) -> Result<(), Wait> {
-        match self.unguarded_leaver(step).filter(|it| self.shares_with_a_leaver(&it.key)) {
+        match self.unguarded_leavers(step).iter().find(|it| self.shares_with_a_leaver(&it.key)) {
             Some(leaver) => Err(Wait::OldShares(leaver.name.clone())),
             None => Ok(()),
         }
     }
 
-    /// With an odd number of stations, the disk of one leaver and the liars would make the key. A leaver
-    /// holds a share until the erasure, so it must be there to take part in that.
-    pub(super) fn judge_leaver(&self, step: &Step) -> Result<(), Wait> {
-        let at_risk =
-            self.unguarded_leaver(step).filter(|_| !bears_a_leavers_disk(self.rosters.newest()));
-        match at_risk.filter(|it| self.word_of(&it.key).is_none()) {
+    /// The liars would make the key with the disks of two leavers, or of one among an odd number of stations.
+    /// A leaver holds a share until the erasure, so all but those that are borne must be there to take part in that.
+    pub(super) fn judge_leavers(&self, step: &Step) -> Result<(), Wait> {
+        let borne = usize::from(bears_a_leavers_disk(self.rosters.newest()));
+        let leavers = self.unguarded_leavers(step);
+        match leavers.iter().filter(|it| self.word_of(&it.key).is_none()).nth(borne) {
             Some(leaver) => Err(Wait::Leaver(leaver.name.clone())),
             None => Ok(()),
         }

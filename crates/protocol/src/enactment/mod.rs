@@ -67,6 +67,6 @@ fn review<'a>(at: &Situation<'a>, ready: &'a [Signed<Ready>]) -> Option<Review<'
 }
 
 fn are_genuine(at: &Situation, ready: &[Signed<Ready>]) -> bool {
-    ready.len() <= MAX_STATIONS + MAX_WITNESSES
+    ready.len() <= 2 * MAX_STATIONS + MAX_WITNESSES
         && ready.iter().all(|it| it.check(at.roster.charter_scope, &it.statement.author).is_ok())
 }

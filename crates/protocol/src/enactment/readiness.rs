@@ -21,6 +21,9 @@ pub(super) fn needs_word_of(change: &Change, roster: &KnownRoster, node: &NodeKe
             member != node && is_witness(member) && is_witness(node)
         }
         Change::WireVersion(_) => roster.members().any(|it| it.key == *node),
+        Change::Resize(it) => {
+            it.leaving.contains(node) || it.joining.iter().any(|(it, _)| it.key == *node)
+        }
         _ => change.swap().is_some_and(|(outgoing, incoming)| {
             incoming.key == *node || (outgoing == node && !bears_a_leavers_disk(roster))
         }),

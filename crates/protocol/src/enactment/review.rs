@@ -99,7 +99,7 @@ impl Review<'_> {
             warrant: list.warrant(index)?,
             ready: by_author.into_values().collect(),
             skipped,
-            exposes_a_disk: self.unguarded_leaver(step).is_some(),
+            exposes_a_disk: !self.unguarded_leavers(step).is_empty(),
         })
     }
 
@@ -200,10 +200,10 @@ impl Review<'_> {
             {
                 self.judge_newcomer(incoming)?;
             }
-            Change::SwapStation { incoming, .. } | Change::SwapCalibrated { incoming, .. } => {
+            Change::SwapStation { .. } | Change::SwapCalibrated { .. } | Change::Resize(_) => {
                 self.judge_old_shares(step)?;
-                self.judge_newcomer(incoming)?;
-                self.judge_leaver(step)?;
+                step.change.new_stations().try_for_each(|it| self.judge_newcomer(it))?;
+                self.judge_leavers(step)?;
                 wait_unless(self.are_all_dealt_to(), || Wait::Sharing)?;
             }
             Change::AddWitness(witness) => {
@@ -240,7 +240,10 @@ impl Review<'_> {
     fn are_all_dealt_to(&self) -> bool {
         let holders = self.state.sharings.last().and_then(|it| self.rosters.get(it.generation));
         let mut seated = self.rosters.newest().stations.iter().filter(|it| !it.is_vacant());
-        holders.is_some_and(|holders| seated.all(|it| holders.station_seat(&it.key).is_some()))
+        holders.is_some_and(|holders| {
+            seated.all(|it| holders.station_seat(&it.key).is_some())
+                && !self.rosters.since(holders.generation + 1).iter().any(|it| it.is_a_resize())
+        })
     }
 
     /// A witness is out while it moves. One or two witnesses have none to spare, and move all the same.

@@ -183,8 +183,9 @@ impl Repairer {
                 batch.gap(rosters, log, *holder, mine).is_some()
                     && batch.can_wait(log, *holder) == can_wait
             };
-            let holders =
-                Seats::from_iter(Seats::all(roster.stations.len()).iter().filter(is_lacking));
+            let sharing = log.state().sharing(batch.result.slot)?;
+            let seats = Seats::all(rosters.get(sharing.generation)?.stations.len());
+            let holders = Seats::from_iter(seats.iter().filter(is_lacking));
             (!holders.is_empty()).then_some((batch, holders))
         };
         let batches = roster.witness_seat(me).map(|_| batches(now_ms, rosters, log));

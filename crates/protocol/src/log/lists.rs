@@ -36,7 +36,7 @@ impl Log {
         rosters: &'a Rosters,
     ) -> impl Iterator<Item = (&'a Member, bool)> {
         let steps = self.list().into_iter().flat_map(|list| &list.statement.steps);
-        let listed = steps.filter_map(|step| step.change.newcomer());
+        let listed = steps.flat_map(|step| step.change.newcomers());
         listed.filter(|(member, _)| rosters.last_listing(&member.key).is_none())
     }
 

@@ -39,21 +39,25 @@ impl State {
         Bequest::blank(chosen.map(SharingRef::keep))
     }
 
-    /// The most shares of one sharing that could be dealt. `is_there` is asked of each seat's dealer.
+    /// How many shares of the best held sharing could be dealt, and how many that takes. `is_there` is asked
+    /// of each seat's dealer.
     pub fn shares_at_hand(
         &self,
         rosters: &Rosters,
         is_there: impl Fn(&SharingRef, Seat, &NodeKey) -> bool,
-    ) -> usize {
+    ) -> (usize, usize) {
         let roster = rosters.newest();
         let count = |sharing: &SharingRef| {
             let is_at_hand = |seat: &Seat| {
                 let dealer = rosters.dealer(sharing.keep(), *seat, roster.generation);
                 dealer.is_some_and(|it| is_there(sharing, *seat, &it))
             };
-            Seats::all(roster.stations.len()).iter().filter(is_at_hand).count()
+            let quorum = rosters.get(sharing.generation)?.quorum();
+            let at_hand = Seats::all(quorum.stations()).iter().filter(is_at_hand).count();
+            Some((at_hand, quorum.honest_alone()))
         };
-        self.sharings.iter().map(count).max().unwrap_or(0)
+        let best = self.sharings.iter().filter_map(count).max_by_key(|it| (it.0 >= it.1, it.0));
+        best.unwrap_or((0, roster.quorum().honest_alone()))
     }
 
     /// Whether a seat of an unerased sharing has been given to an heir.
@@ -82,9 +86,12 @@ impl Log {
         self.silences.epochs.get(station).is_some_and(|it| *it > epochs)
     }
 
-    /// For a witness: [`State::shares_at_hand`], by the stations that it hears.
+    /// For a witness: [`State::shares_at_hand`], by the stations that it hears. A sharing from before a resize
+    /// counts by how far it is above or below its own threshold.
     pub fn shares_heard(&self, rosters: &Rosters) -> usize {
-        self.state.shares_at_hand(rosters, |_, _, it| !self.is_silent_for(it, AWAY_EPOCHS))
+        let (heard, needed) =
+            self.state.shares_at_hand(rosters, |_, _, it| !self.is_silent_for(it, AWAY_EPOCHS));
+        (heard + rosters.newest().quorum().honest_alone()).saturating_sub(needed)
     }
 
     /// The unerased sharings of which this step hands a share over. If there is none, the reach has
@@ -100,9 +107,8 @@ impl Log {
         let Some(seat) = step.change.bequest().and(step.change.seat_in(roster)) else {
             return Vec::new();
         };
-        let holders = self.bequeathed(step).filter_map(|it| rosters.get(it.generation));
-        let mut lost =
-            Vec::from_iter(holders.chain([roster]).filter_map(|it| it.station_key(seat)));
+        let holders = self.bequeathed(step).filter_map(|it| rosters.holder_of(it.keep(), seat));
+        let mut lost = Vec::from_iter(holders.map(|(_, it)| it).chain(roster.station_key(seat)));
         lost.retain(|it| !it.is_vacant() && !self.is_silent_for(it, LOST_EPOCHS));
         lost.dedup();
         lost
@@ -134,8 +140,10 @@ impl Log {
 
     /// For a witness: whether 16 holders have confirmed a sharing that could be rebuilt.
     pub fn can_be_rebuilt(&self, rosters: &Rosters) -> bool {
-        let needed = rosters.newest().quorum().honest_alone();
-        let is_kept = |it: &SharingRef| self.confirmations(it.id.slot).0.len() >= needed;
+        let is_kept = |it: &SharingRef| {
+            let confirmed = self.confirmations(it.id.slot).0.len();
+            rosters.get(it.generation).is_some_and(|it| confirmed >= it.quorum().honest_alone())
+        };
         self.state.sharings.iter().all(|it| self.state.is_rebuildable(it))
             || self.state.sharings.iter().any(|it| self.state.is_rebuildable(it) && is_kept(it))
     }

@@ -134,13 +134,20 @@ impl Plan {
         }
     }
 
+    /// How many dealings make its result: as many as could sign with the source, whatever size it deals to.
+    pub fn dealings_needed(&self, dealt_to: &KnownRoster) -> usize {
+        self.source.as_ref().map_or(dealt_to.quorum().honest_alone(), |(_, it)| it.threshold())
+    }
+
     /// Binds every proof and ciphertext to this plan (K3).
     pub fn terms(&self, rosters: &Rosters) -> Terms {
         let charter = rosters.charter();
+        // A node takes no record before the roster that it names.
+        let dealt_to = rosters.get(self.generation).unwrap_or(charter);
         Terms {
             ceremony: Digest::of("plan", &(charter.scope, self)).0,
-            threshold: charter.quorum().honest_alone(),
-            holders: charter.stations.len(),
+            threshold: dealt_to.quorum().honest_alone(),
+            holders: dealt_to.stations.len(),
             previous: self.source.as_ref().map(|(_, sharing)| sharing.clone()),
         }
     }

@@ -85,7 +85,7 @@ impl List {
             let was_listed = |key: &_| joined.contains(key) || rosters.last_listing(key).is_some();
             let next = step.apply(&roster, roster.from_epoch.saturating_add(1), was_listed);
             roster = next.map_err(|why| BadList::Step { index, why })?;
-            joined.extend(step.change.newcomer().map(|(it, _)| it.key));
+            joined.extend(step.change.newcomers().map(|(it, _)| it.key));
         }
         let excused = self.steps.iter().flat_map(|step| &step.conditions.excused);
         let mut named = self.without.iter().chain(excused);

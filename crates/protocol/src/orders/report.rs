@@ -68,7 +68,7 @@ pub enum Wait {
     Parts(Vec<String>),
     /// The members that have not signed that they speak the version.
     Version(Vec<String>),
-    /// The leaver of a reach of odd size, which must be running to erase its own share.
+    /// A leaver whose disk the reach does not bear, and which must be running to erase its own share.
     Leaver(String),
     /// The stations that a rebuild calls lost, and that have been heard lately.
     Silence(Vec<String>),
@@ -91,7 +91,7 @@ impl fmt::Display for Wait {
             Self::Leaver(name) => write!(
                 f,
                 "{name} to be running and connected, so that it can erase its own share: with an odd \
-                 number of stations, its disk and the liars would give the key. If it is dead, say \
+                 number of stations, or several leavers, their disks and the liars would give the key. If it is dead, say \
                  that its disk is `guarded` (--despite-old-shares), or `vacate` its seat first"
             ),
             Self::Witnesses(names) => {

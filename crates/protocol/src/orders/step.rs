@@ -28,6 +28,7 @@ pub struct Conditions {
     pub despite_lacking_history: bool,
     /// For a witness's removal: the stations whose parts it need not wait for (R4).
     /// For a wire version: the members that need not speak it (O11).
+    /// For a resize: the leavers whose disks are guarded, if not all are (O15).
     pub excused: BTreeSet<NodeKey>,
     /// The Unix time from which it is not enacted, if that is not its list's. A list repeats the
     /// unfinished steps of the last, and each keeps the expiry that it was ordered with (O2).
@@ -74,6 +75,11 @@ impl<'de> Deserialize<'de> for Conditions {
 }
 
 impl Conditions {
+    /// Whether the operator vouches for the disk of this leaver of the step.
+    pub fn guards(&self, change: &Change, leaver: &NodeKey) -> bool {
+        self.is_guarded || (change.resize().is_some() && self.excused.contains(leaver))
+    }
+
     pub fn digest(&self) -> Digest {
         Digest::of("conditions", self)
     }
@@ -128,7 +134,7 @@ impl Step {
             return Err(BadRoster::OldCalibration);
         }
         let next = self.change.apply(previous, from_epoch)?;
-        if let Some((newcomer, _)) = self.change.newcomer() {
+        for (newcomer, _) in self.change.newcomers() {
             if was_listed(&newcomer.key) {
                 return Err(BadRoster::FormerMember(newcomer.name.clone()));
             }
@@ -136,7 +142,7 @@ impl Step {
                 return Err(BadRoster::VacantKey(newcomer.name.clone()));
             }
         }
-        if let Some((_, it)) = self.change.swap().filter(|it| next.annex.awaits_table(&it.1.key)) {
+        if let Some(it) = self.change.new_stations().find(|it| next.annex.awaits_table(&it.key)) {
             return Err(BadRoster::NoTable(it.name.clone()));
         }
         let (left, remain) = (next.witnesses.len(), usize::from(self.conditions.remain));
@@ -183,10 +189,13 @@ fn depends_on(later: &Change, earlier: &Change) -> bool {
     // A table is for one datum, so it must come on the side of a change of datum on which it is listed.
     let calibrations = later.calibration().zip(earlier.calibration());
     let sets_a_datum = later.calibration().is_some_and(|it| it.datum.is_some());
+    let seats_some = |it: &Change| it.swap().is_some() || it.resize().is_some();
+    let resizes = later.resize().or(earlier.resize()).is_some();
     matches!(later, Change::Authority(_))
+|| (resizes && seats_some(later) && seats_some(earlier))
         // A newcomer's table is on the scale that the steps before its swap have made.
-        || (later.swap().is_some() && earlier.calibration().is_some())
-        || (sets_a_datum && earlier.swap().is_some())
+        || (seats_some(later) && earlier.calibration().is_some())
+        || (sets_a_datum && seats_some(earlier))
         || calibrations.is_some_and(|(one, other)| one.datum.is_some() || other.datum.is_some())
         || (changes_the_set(later) && changes_the_set(earlier))
         || ours.iter().any(|member| theirs.contains(member))
@@ -201,6 +210,10 @@ fn concerned(change: &Change) -> Vec<NodeKey> {
         | Change::Readdress { member, .. }
         | Change::Calibrate { station: member, .. } => vec![*member],
         Change::Recalibrate(calibration) => calibration.stations().copied().collect(),
-        _ => change.swap().map_or(Vec::new(), |(outgoing, incoming)| vec![*outgoing, incoming.key]),
+        _ => change
+            .leaving_stations()
+            .copied()
+            .chain(change.new_stations().map(|it| it.key))
+            .collect(),
     }
 }

@@ -7,7 +7,7 @@ pub use basin_reading::MAX_STATIONS;
 use basin_reading::{Epoch, Member, NodeKey, Roster, Settings};
 use serde::{Deserialize, Serialize};
 
-use super::{BadRecovery, Bequest, Calibration, Gauge, Recovery, Table};
+use super::{BadRecovery, Bequest, Calibration, Gauge, Recovery, Resize, Table};
 use crate::identity::is_weak;
 use crate::seats::Seats;
 use crate::statement::{Digest, Statement};
@@ -53,7 +53,7 @@ pub struct EntryId {
     pub digest: Digest,
 }
 
-/// R1: a roster changes one member at most, because nothing else can be said.
+/// R1: a roster changes one witness at most, because nothing else can be said.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
     /// The newcomer takes the leaver's seat.
@@ -98,6 +98,7 @@ pub enum Change {
         gauge: Box<Gauge>,
         bequest: Bequest,
     },
+    Resize(Box<Resize>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -178,6 +179,8 @@ pub enum BadRoster {
     NoTable(String),
     #[error("the table of {0} is for another datum than the reach's")]
     OtherDatum(String),
+    #[error("it would leave {made} stations, but was ordered for {ordered}")]
+    OtherSize { ordered: usize, made: usize },
 }
 
 /// What every roster must satisfy, the charter included.
@@ -230,7 +233,7 @@ pub fn digest(roster: &Roster) -> Digest {
 impl Change {
     /// Whether it changes who holds a station's seat.
     pub fn changes_a_station(&self) -> bool {
-        self.swap().is_some() || matches!(self, Self::Vacate(_))
+        self.swap().is_some() || matches!(self, Self::Vacate(_) | Self::Resize(_))
     }
 
     /// The station that leaves and the one that takes its seat, if it is a swap of stations.
@@ -242,12 +245,22 @@ impl Change {
         }
     }
 
-    /// The member that it brings in, and whether that is a witness.
-    pub fn newcomer(&self) -> Option<(&Member, bool)> {
-        match self {
-            Self::AddWitness(witness) => Some((witness, true)),
-            _ => self.swap().map(|(_, incoming)| (incoming, false)),
-        }
+    /// The stations that it brings in.
+    pub fn new_stations(&self) -> impl Iterator<Item = &Member> + Clone {
+        let joining = self.resize().into_iter().flat_map(|it| &it.joining);
+        self.swap().map(|(_, it)| it).into_iter().chain(joining.map(|(it, _)| it))
+    }
+
+    /// The members that it brings in, and whether each is a witness.
+    pub fn newcomers(&self) -> impl Iterator<Item = (&Member, bool)> {
+        let witness = if let Self::AddWitness(it) = self { Some((it, true)) } else { None };
+        self.new_stations().map(|it| (it, false)).chain(witness)
+    }
+
+    /// The stations that it takes out.
+    pub fn leaving_stations(&self) -> impl Iterator<Item = &NodeKey> {
+        let one = if let Self::Vacate(it) = self { Some(it) } else { self.swap().map(|it| it.0) };
+        self.resize().into_iter().flat_map(|it| &it.leaving).chain(one)
     }
 
     /// The roster that follows `previous` from `from_epoch` on.
@@ -303,6 +316,7 @@ impl Change {
                 self.calibration().iter().try_for_each(|it| it.write_into(&mut next))?;
             }
             Self::Recalibrate(calibration) => calibration.apply(&mut next)?,
+            Self::Resize(resize) => resize.apply(&mut next)?,
         }
         check(&next).map(|()| next)
     }

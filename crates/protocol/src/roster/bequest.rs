@@ -62,9 +62,9 @@ impl Bequest {
         self.0.iter().map(|(sharing, _)| *sharing)
     }
 
-    /// Those who held this seat in its sharings.
+    /// Those who held this seat of the newest roster in its sharings.
     pub fn holders(&self, rosters: &Rosters, seat: Seat) -> impl Iterator<Item = NodeKey> {
-        self.sharings().filter_map(move |it| rosters.get(it.generation)?.station_key(seat))
+        self.sharings().filter_map(move |it| Some(rosters.holder_of(it, seat)?.1))
     }
 
     /// Fills in the keys for this heir. `authorities` are the present one, and then any former ones
@@ -79,7 +79,8 @@ impl Bequest {
         let fill = |sharing: Keep| {
             let roster = rosters.get(sharing.generation)?;
             let authority = authorities.iter().find(|it| it.key() == roster.settings.authority)?;
-            let key = sealing_key(authority, &roster.station_key(seat)?, sharing);
+            let (seat, holder) = rosters.holder_of(sharing, seat)?;
+            let key = sealing_key(authority, &holder, sharing);
             Some((sharing, *mask(&key, authorities.first()?, heir, (sharing, seat))))
         };
         Self(self.sharings().filter_map(fill).collect())
@@ -123,11 +124,18 @@ impl KnownRoster {
 }
 
 impl Rosters {
-    /// What the station in this seat of the roster `generation` has been left of this sharing.
+    /// Where this seat of the newest roster was in the sharing's roster, and who held it there.
+    pub fn holder_of(&self, sharing: Keep, seat: Seat) -> Option<(Seat, NodeKey)> {
+        let seat = self.follow_seat(seat, self.newest().generation, sharing.generation)?;
+        Some((seat, self.get(sharing.generation)?.station_key(seat)?))
+    }
+
+    /// What has been left of this seat of the sharing to the station that has it in the roster `generation`.
     pub fn inheritance(&self, sharing: Keep, seat: Seat, generation: u64) -> Option<Inheritance> {
-        let heir = self.get(generation)?.station_key(seat)?;
+        let present = self.follow_seat(seat, sharing.generation, generation)?;
+        let heir = self.get(generation)?.station_key(present)?;
         let mut later = self.since(sharing.generation).iter();
-        let seating = later.find(|it| it.station_key(seat) == Some(heir))?;
+        let seating = later.find(|it| it.station_seat(&heir).is_some())?;
         let (_, masked) = *seating.bequest()?.0.iter().find(|(it, _)| *it == sharing)?;
         let giver = seating.settings.authority;
         (seating.generation > sharing.generation).then_some(Inheritance {

@@ -26,7 +26,7 @@ pub struct Calibration {
     pub positions: BTreeMap<NodeKey, Position>,
 }
 
-/// What a swap says of its newcomer's gauge. It begins no new scale.
+/// What a swap or a resize says of a newcomer's gauge. It begins no new scale.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gauge {
     /// The datum that the table was made for. The swap applies only to a roster with that datum.
@@ -148,11 +148,16 @@ impl From<Calibration> for Change {
 }
 
 impl Change {
-    /// The tables and positions that it sets: those of a calibration, or of a swap's newcomer.
+    /// The tables and positions that it sets: those of a calibration, or of newcomers.
     pub fn gauges(&self) -> Option<Cow<'_, Calibration>> {
         match self {
             Self::SwapCalibrated { incoming, gauge, .. } => {
                 Some(Cow::Owned(gauge.of(incoming.key)))
+            }
+            Self::Resize(resize) => {
+                let mut all = Calibration::default();
+                resize.joining.iter().for_each(|(station, it)| all.extend(it.of(station.key)));
+                Some(Cow::Owned(all))
             }
             _ => self.calibration(),
         }
@@ -184,6 +189,9 @@ impl Rosters {
             Change::Calibrate { station: its, table } if its == station => Some(table),
             Change::SwapCalibrated { incoming, gauge, .. } if incoming.key == *station => {
                 Some(&gauge.table)
+            }
+            Change::Resize(it) => {
+                it.joining.iter().find(|(it, _)| it.key == *station).map(|(_, it)| &it.table)
             }
             _ => None,
         });

@@ -23,6 +23,7 @@ mod bequest;
 mod calibration;
 mod link;
 mod recovery;
+mod resize;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -39,6 +40,7 @@ pub use self::bequest::{Bequest, Inheritance, sealing_key};
 pub use self::calibration::{Calibration, Gauge};
 pub use self::link::*;
 pub use self::recovery::*;
+pub use self::resize::Resize;
 pub use self::table::Table;
 pub use self::timing::Timing;
 pub use self::vouchers::Vouchers;
