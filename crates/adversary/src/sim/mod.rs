@@ -32,6 +32,7 @@ mod plan;
 mod processor;
 mod radios;
 mod recovering;
+mod resizing;
 mod scenario;
 mod stats;
 mod storm;

@@ -11,6 +11,7 @@ mod leavers;
 mod lists;
 mod old_keys;
 mod rebuilding;
+mod resizing;
 mod spoilers;
 mod witnesses;
 

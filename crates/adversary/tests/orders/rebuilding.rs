@@ -31,7 +31,7 @@ fn rebuild_with(world: &mut World, lost: NodeId, former: Option<&Identity>) -> S
     Change::SwapCalibrated { outgoing, incoming, gauge: Box::default(), bequest }.into()
 }
 
-fn rebuild(world: &mut World, lost: Range<NodeId>) -> Vec<Step> {
+pub fn rebuild(world: &mut World, lost: Range<NodeId>) -> Vec<Step> {
     lost.map(|id| rebuild_with(world, id, None)).collect()
 }
 
@@ -49,7 +49,7 @@ fn signs_within(world: &mut World, limit_ms: u64) -> bool {
 }
 
 #[track_caller]
-fn assert_signs_again(world: &mut World, steps: Vec<Step>) {
+pub fn assert_signs_again(world: &mut World, steps: Vec<Step>) {
     let count = steps.len() as u64;
     hand_in(world, steps);
     see_through(world, MINUTE_MS + count * 15_000);

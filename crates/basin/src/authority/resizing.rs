@@ -71,7 +71,8 @@ impl Rows {
         ensure!(
             after.stations() >= before.stations() || first.may_lower_threshold || !is_possible,
             "the list shrinks {} from {} stations to {}: {}. The key stays as weak as its smallest \
-             sharing. To accept that, give --lower-threshold. For a passing loss, `vacate` the seats instead",
+             sharing. To accept that, give --lower-threshold. For a passing loss, `vacate` the seats instead. \
+             If a swap was meant, its `in` is missing",
             roster.reach,
             before.stations(),
             after.stations(),

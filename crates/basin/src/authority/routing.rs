@@ -77,6 +77,12 @@ fn reaches_of(
         }
         None if let Action::AddStation(station) = &request.action => {
             let name = station.name();
+            let is_like_a_witness =
+                name.strip_prefix('w').is_some_and(|it| it.parse::<u16>().is_ok());
+            ensure!(
+                !is_like_a_witness,
+                "`out` is missing. To add a witness, give the `action` add-witness"
+            );
             match (request.reach, parse_station_name(name)) {
                 (None, Ok((reach, _))) => {
                     ensure!(

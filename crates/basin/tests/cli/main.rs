@@ -24,6 +24,7 @@ mod readings;
 mod rebuilding;
 mod recovering;
 mod reputation;
+mod resizing;
 mod rig;
 mod slips;
 mod sloping_reach;

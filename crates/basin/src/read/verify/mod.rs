@@ -303,18 +303,23 @@ fn check_reports(
         }
     }
     let (count, quorum) = (levels.len(), Quorum::of(voucher.stations.len()));
-    let bound_of = |counts: &dyn Fn(&NodeKey) -> bool| {
+    let bound_of = |quorum, counts: &dyn Fn(&NodeKey) -> bool| {
         let signed = json.outcome.signed_reading().filter(|_| json.has_one_scale())?;
         let counted = levels.iter().filter(|(station, _)| counts(station)).map(|(_, mm)| *mm);
         bound_mm(signed.reading.level_mm, counted, quorum)
     };
-    let given_mm = bound_of(&|_| true);
+    let given_mm = bound_of(quorum, &|_| true);
     let given = given_mm.map_or("no bound".into(), |mm| format!("a bound of {mm} mm"));
     if let Some(mm) = claimed_mm.filter(|_| claimed_mm != given_mm) {
         bail!("FALSE: bound_mm is {mm}, but the {count} reports prove {given}");
     }
     let paged = page.filter(|it| it.reach == reach).map(|it| &it.scorecard.stations);
-    let paged_mm = paged.and_then(|all| bound_of(&|key| all.iter().any(|it| it.key == *key)));
+    // A server may have given the voucher from before the reach grew, by which fewer lie.
+    let paged_mm = paged.and_then(|all| {
+        bound_of(Quorum::of(all.len().max(quorum.stations())), &|key| {
+            all.iter().any(|it| it.key == *key)
+        })
+    });
     Ok(match (paged, paged_mm) {
         _ if paged_mm == given_mm => format!("{count} genuine reports prove {given}"),
         (None, _) => format!(

@@ -1,0 +1,79 @@
+//! A reach grows and shrinks under one key (O15).
+
+use serde_json::Value;
+
+use crate::rig::{Rig, epoch_of, eventually};
+use crate::swaps::roster;
+
+fn assert_has_the_reports_of(rig: &Rig, epoch: u64, stations: usize) {
+    eventually("every report", || {
+        let json = rig.get_json("relay1", &format!("/v1/reaches/r01/epochs/{epoch}/reports"))?;
+        (json["reports"].as_array()?.len() == stations).then_some(())
+    });
+}
+
+fn next_epoch(rig: &Rig) -> u64 {
+    epoch_of(&rig.reading_after("relay1", epoch_of(&rig.reading_after("w1", 0))))
+}
+
+#[test]
+fn o15_a_reach_grows_by_swap_and_shrinks_by_plan_sign_and_send() {
+    let rig = Rig::signing("--reaches 1 --stations 3 --witnesses 4 --relays 1 --period-ms 1500");
+    let (key, small) = (rig.get("w1", "/v1/reaches/r01/key.pem").unwrap(), next_epoch(&rig));
+    assert_has_the_reports_of(&rig, small, 3);
+    rig.write("grow.csv", "out,in\n,r01-s04\n,r01-s05\n,r01-s06\n");
+    for _and_again in 0..2 {
+        rig.ok("swap b --list grow.csv");
+        assert_eq!((rig.rosters_made(), size(&roster(&rig, "w1"))), (1, 6));
+    }
+    let large = next_epoch(&rig);
+    assert_has_the_reports_of(&rig, large, 6);
+
+    rig.write("shrink.csv", "out,in\nr01-s01,\nr01-s03,\nr01-s04,\nr01-s05,\n");
+    rig.refuses("swap b --list shrink.csv --lower-threshold", &["2 stations", "3 to 64"]);
+    rig.write("shrink.csv", "out,in\nr01-s01,\nr01-s04,\n");
+    let clues = ["from 6 stations to 4", "3 shares sign in place of 4", "--lower-threshold"];
+    rig.refuses("swap b --list shrink.csv", &clues);
+    rig.refuses("plan b shrink.csv -o shrink.plan", &clues);
+    rig.ok("plan b shrink.csv -o shrink.plan --lower-threshold");
+    let shown = rig.ok("order sign shrink.plan -o shrink.orders --authority b/authority.key --yes");
+    assert!(shown.contains("it drops r01-s01, r01-s04"), "{shown}");
+    assert!(shown.contains("at most 1 of the new 4 lie"), "{shown}");
+    rig.ok("order send shrink.orders --dir b");
+    assert_eq!(size(&roster(&rig, "w1")), 4);
+    let last = next_epoch(&rig);
+    assert_has_the_reports_of(&rig, last, 4);
+
+    // The relay's files alone now hold the reports of all three sizes.
+    rig.ok("down b");
+    rig.ok("up b --detach");
+    for (epoch, stations) in [(small, 3), (large, 6)] {
+        assert_has_the_reports_of(&rig, epoch, stations);
+    }
+    rig.write("key.pem", &key);
+    rig.write("reading.json", &rig.reading_after("relay1", last).to_string());
+    rig.ok("verify --key key.pem reading.json");
+}
+
+fn size(roster: &Value) -> usize {
+    roster["stations"].as_array().unwrap().len()
+}
+
+#[test]
+fn o15_a_slip_in_a_row_that_adds_or_drops_is_refused() {
+    let rig = Rig::signing("--reaches 1 --stations 4 --witnesses 4 --relays 0 --period-ms 1500");
+    let too_many = String::from_iter((5..=65).map(|it| format!(",r01-s{it:02}\n")));
+    for (rows, clue) in [
+        (",r02-s01\n", "no reach r02"),
+        (",r01-s05\n,r01-s05\n", "adds r01-s05 already"),
+        ("r01-s01,\nr01-s01,\n", "drops r01-s01 already"),
+        ("r01-s09,\n", "no station named"),
+        ("w1,\n", "remove-witness"),
+        (",w6\n", "add-witness"),
+        (&too_many, "65 stations"),
+    ] {
+        rig.write("slip.csv", &format!("out,in\n{rows}"));
+        rig.refuses("swap b --list slip.csv --lower-threshold", &[clue]);
+    }
+    assert_eq!(rig.processes().len(), 8, "a newcomer was provisioned");
+}
