@@ -95,6 +95,8 @@ pub struct EpochRecord {
 #[derive(Clone, Debug)]
 pub struct Holding {
     pub made: Epoch,
+    /// So many holders sign.
+    pub threshold: usize,
     pub holders: BTreeSet<NodeId>,
     pub lacking: BTreeSet<NodeId>,
 }

@@ -88,11 +88,13 @@ impl World {
 
     fn holdings(&self) -> Vec<Holding> {
         let holdings = self.sharings().iter().filter_map(|sharing| {
-            let members = self.honest_among(&self.rosters.get(sharing.generation)?.stations);
+            let roster = self.rosters.get(sharing.generation)?;
+            let members = self.honest_among(&roster.stations);
             let (holders, lacking) =
                 members.into_iter().partition(|&id| self.nodes[id].disk.has_share(sharing.id.slot));
             Some(Holding {
                 made: self.charter.schedule.epoch_at(sharing.made_ms),
+                threshold: roster.quorum().honest_alone(),
                 holders,
                 lacking,
             })
