@@ -199,8 +199,7 @@ impl Link {
     }
 
     pub fn host_to_locate(&self) -> Option<&str> {
-        let dialler = self.dialler.as_ref()?;
-        (!self.is_connected()).then_some(&dialler.host)
+        Some(&self.dialler.as_ref().filter(|_| !self.is_connected())?.host)
     }
 
     pub fn locate(&mut self, found: &Result<Vec<SocketAddr>, String>, now: Instant) {

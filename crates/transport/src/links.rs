@@ -14,6 +14,7 @@ struct Entry {
     ids: [Option<Id>; 5],
     due_at: Option<Instant>,
     has_events: bool,
+    is_a_missing_witness: bool,
     link: Box<Link>,
 }
 
@@ -23,6 +24,7 @@ impl Entry {
         let result = change(&mut self.link);
         (self.ids, self.due_at) = (self.link.ids(), self.link.due_at());
         self.has_events = self.link.has_events();
+        self.is_a_missing_witness = self.link.host_to_locate().is_some();
         result
     }
 }
@@ -49,6 +51,10 @@ impl Links {
         self.entries.iter().filter(|entry| entry.has_events).map(|entry| &*entry.link)
     }
 
+    pub fn missing_witnesses(&self) -> usize {
+        self.entries.iter().filter(|entry| entry.is_a_missing_witness).count()
+    }
+
     pub fn due_at(&self) -> Option<Instant> {
         self.entries.iter().filter_map(|entry| entry.due_at).min()
     }
@@ -59,8 +65,13 @@ impl Links {
 
     pub fn add_if_missing(&mut self, key: NodeKey, new: impl FnOnce() -> Link) {
         if let Err(at) = self.keys.binary_search(&key) {
-            let entry =
-                Entry { ids: [None; _], due_at: None, has_events: false, link: new().into() };
+            let entry = Entry {
+                ids: [None; _],
+                due_at: None,
+                has_events: false,
+                is_a_missing_witness: false,
+                link: new().into(),
+            };
             self.keys.insert(at, key);
             self.entries.insert(at, entry);
         }

@@ -275,9 +275,11 @@ fn one_long_dead_witness_gets_a_knock_in_three_seconds_and_is_found_within_an_ep
     let mut net = Net::connected(4, 1, SLOW);
     net.nodes[0].is_cut_off = true;
     net.send(4, [0], b"report", Lane::Urgent);
+    net.send(1, [0], b"vote", Lane::Urgent);
     net.run(ms(30_000));
-    let before = net.counters(4).sent_packets;
+    let [of_a_witness, before] = [1, 4].map(|node| net.counters(node).sent_packets);
     net.run(ms(58_000));
+    assert!(net.counters(1).sent_packets - of_a_witness <= 20 + 20);
     // Each of the living gets ten.
     assert!(net.counters(4).sent_packets - before <= 30 + 20);
     net.nodes[0].is_cut_off = false;
