@@ -26,6 +26,8 @@ pub const MAX_PACKET_BYTES: usize = 1232;
 /// What precedes the bytes of a [`Content::Piece`].
 pub(crate) const PIECE_HEADER_BYTES: usize = size_of::<ReachId>() + size_of::<Id>() + 2;
 
+const LONGEST_HEADER_BYTES: usize = 20;
+
 /// This bit is set in the first byte of every QUIC packet, which so serves as its own kind.
 const QUIC: u8 = 0b0100_0000;
 const KNOCK: u8 = 1;
@@ -120,7 +122,14 @@ pub struct Envelope<'a> {
 
 impl<'a> Envelope<'a> {
     pub fn encode(&self) -> Vec<u8> {
-        let mut out = Vec::with_capacity(32);
+        let inner: &[u8] = match self.content {
+            Content::Dial(_, it)
+            | Content::Quic(it)
+            | Content::Sealed(it)
+            | Content::Piece(_, it) => it,
+            _ => &[],
+        };
+        let mut out = Vec::with_capacity(LONGEST_HEADER_BYTES + inner.len());
         out.put_u16(self.reach.0);
         out.put_slice(&self.id.0);
         match self.content {

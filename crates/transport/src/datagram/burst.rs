@@ -40,33 +40,32 @@ pub fn encode(messages: &[Message]) -> Vec<u8> {
 }
 
 /// The messages, as far as they are well formed.
-pub fn decode(mut burst: Bytes) -> impl Iterator<Item = Bytes> {
+pub fn decode(mut burst: &[u8]) -> impl Iterator<Item = Bytes> {
     let next = move || {
         let length = usize::try_from(VarInt::decode(&mut burst).ok()?.into_inner()).ok()?;
         // A slice would keep the whole burst in memory, and count only for its own length.
-        (length <= burst.len()).then(|| Bytes::copy_from_slice(&burst.split_to(length)))
+        burst.split_off(..length).map(Bytes::copy_from_slice)
     };
     std::iter::from_fn(next).take(ROOM.messages)
 }
 
 /// The rows of bursts that are not whole yet, by their datagrams' numbers.
 #[derive(Default)]
-pub struct Rows(BTreeMap<u64, Bytes>);
+pub struct Rows(BTreeMap<u64, Vec<u8>>);
 
 impl Rows {
     const KEPT: usize = 32;
 
     /// Returns the burst that this row completes.
-    pub fn add(&mut self, number: u64, place: Place, row: Bytes) -> Option<Bytes> {
+    pub fn add(&mut self, number: u64, place: Place, row: &[u8]) -> Option<Vec<u8>> {
         self.0.retain(|older, _| older + seal::Window::NUMBERS > number);
         if self.0.len() == Self::KEPT {
             self.0.pop_first();
         }
-        self.0.insert(number, row);
+        self.0.insert(number, row.into());
         let first = number.checked_sub(place.index.into())?;
         let numbers = first..first + u64::from(place.count);
         let is_whole = numbers.clone().all(|number| self.0.contains_key(&number));
-        is_whole
-            .then(|| Vec::from_iter(numbers.filter_map(|it| self.0.remove(&it))).concat().into())
+        is_whole.then(|| Vec::from_iter(numbers.filter_map(|it| self.0.remove(&it))).concat())
     }
 }

@@ -14,7 +14,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use basin_protocol::Lane;
-use bytes::Bytes;
 use quinn_proto::Connection;
 
 use self::burst::Rows;
@@ -84,11 +83,15 @@ impl Datagrams {
 
     /// Takes a packet. Returns the token that it shows, if it is genuine and new.
     pub fn receive(&mut self, packet: &[u8], counters: &mut Counters, now: Instant) -> Option<u64> {
+        // Nearly every repair is the copy of a packet that has just come, and says nothing new.
+        if now < self.heard_at + ACK_DELAY && self.opener.claims_the_newest(packet) {
+            return None;
+        }
         let Some(Opened { number, is_new, plain }) = self.opener.open(packet) else {
             counters.refused_packets += 1;
             return None;
         };
-        let mut row = Bytes::from(plain);
+        let mut row = &plain[..];
         let header = Header::decode(&mut row)?;
         // A copy follows its original closely. One that comes later shows that the answer was lost.
         if header.wants_ack && (is_new || self.acked_at + ACK_DELAY <= now) {
@@ -104,11 +107,9 @@ impl Datagrams {
             let delay = Duration::from_millis(delay_ms.into());
             self.unacknowledged.acknowledge(Window { newest, missing }, delay, now);
         }
-        let whole = match header.place {
-            Some(place) => self.rows.add(number, place, row),
-            None => Some(row),
-        };
-        for bytes in whole.into_iter().flat_map(burst::decode) {
+        let joined =
+            header.place.map(|place| self.rows.add(number, place, row).unwrap_or_default());
+        for bytes in burst::decode(joined.as_deref().unwrap_or(row)) {
             self.unread.push(Message { bytes, lane: Lane::Urgent, since: now });
         }
         counters.refused_messages += self.unread.drop_excess(UNREAD_ROOM);
@@ -156,6 +157,9 @@ impl Datagrams {
 
     /// Seals the outbox's first messages, as many as there is room for.
     pub fn burst(&mut self, outbox: &mut Queue, is_far: bool, now: Instant) -> Option<Burst> {
+        if outbox.is_empty() {
+            return None;
+        }
         // A packet that falls out of the peer's window can never be acknowledged.
         let lag = self.unacknowledged.oldest().map_or(0, |oldest| self.sealer.newest() - oldest);
         let bytes = MAX_BURST_BYTES.checked_sub(self.unacknowledged.bytes());

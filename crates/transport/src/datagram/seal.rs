@@ -132,6 +132,11 @@ impl Opener {
         self.window
     }
 
+    /// Whether a packet claims the newest number that has been opened.
+    pub fn claims_the_newest(&self, packet: &[u8]) -> bool {
+        packet.starts_with(&(self.window.newest as u16).to_be_bytes())
+    }
+
     /// A forgery gives `None`, and changes nothing.
     pub fn open(&mut self, packet: &[u8]) -> Option<Opened> {
         let (low_bits, text) = packet.split_first_chunk()?;
