@@ -1,4 +1,5 @@
-//! Checking many readings under one key, with exactly the answers of [`SignedReading::verify`].
+//! Checking many readings under one key, or many reports of the same stations, with exactly the answers of
+//! [`SignedReading::verify`] and [`SignedReport::verify`].
 //!
 //! A signature `(R, s)` holds if `s·B − k·A` encodes to `R`, where `B` is the base point, `A` the key
 //! and `k` a hash (RFC 8032). That point is worked out here for every signature by itself. What they
@@ -18,7 +19,7 @@ use curve25519_dalek::traits::Identity;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use sha2::{Digest, Sha512};
 
-use crate::{GroupKey, SignedReading};
+use crate::{Epoch, GroupKey, NodeKey, Report, Scale, Signature, SignedReading, SignedReport};
 
 /// Fewer readings than this would not repay the making of the multiples.
 const LEAST_READINGS: usize = 24;
@@ -27,6 +28,11 @@ const SCALAR_BITS: usize = 254;
 const WIDEST_DIGIT_BITS: usize = 15;
 /// So many multiples are fetched before any is added, so that their waits for the memory overlap.
 const FETCHED_AT_ONCE: usize = 64;
+/// All stations share the multiples of `B`, which take 640 KB.
+const BASE_DIGIT_BITS: usize = 8;
+const STATION_DIGIT_BITS: usize = 4;
+/// A station has the multiples of only one place in so many, which take 5 KB. Doubling reaches the others.
+const STATION_STRIDE: usize = 16;
 
 impl GroupKey {
     /// Whether each of these is genuine. The more there are, up to a few thousand, the less each costs.
@@ -69,6 +75,66 @@ impl PreparedKey {
     }
 }
 
+/// A station's key, with a few of its multiples. Making them costs as much as three checks of a report.
+pub struct PreparedStation {
+    key: GroupKey,
+    multiples: Vec<Vec<EdwardsPoint>>,
+}
+
+impl PreparedStation {
+    /// `None` if no report is genuine under this key.
+    pub fn new(station: NodeKey) -> Option<Self> {
+        let key = GroupKey::from_bytes(&station.0).ok()?;
+        let [_, point] = key.points();
+        let multiples = multiples(point, STATION_DIGIT_BITS).step_by(STATION_STRIDE).collect();
+        Some(Self { key, multiples })
+    }
+
+    /// `−k·A`, by Horner's rule over the places between those whose multiples it has.
+    fn product(&self, k: &Scalar) -> EdwardsPoint {
+        (0..STATION_STRIDE).rfold(EdwardsPoint::identity(), |sum, offset| {
+            // Four doublings shift the sum by one digit.
+            let mut sum = (sum + sum).mul_by_cofactor();
+            for (place, of_place) in (offset..).step_by(STATION_STRIDE).zip(&self.multiples) {
+                let digit = signed_digit(k, place * STATION_DIGIT_BITS, STATION_DIGIT_BITS);
+                add_term(&mut sum, digit, term(of_place, digit));
+            }
+            sum
+        })
+    }
+}
+
+/// Checks reports, each by itself, so that a forged one costs no more than a genuine one.
+pub struct ReportChecker(Vec<Vec<EdwardsPoint>>);
+
+impl Default for ReportChecker {
+    fn default() -> Self {
+        Self(multiples(ED25519_BASEPOINT_POINT, BASE_DIGIT_BITS).collect())
+    }
+}
+
+impl ReportChecker {
+    /// Those of these reports that the station beside them has signed.
+    pub fn genuine<'a>(
+        &self,
+        (charter, epoch, scale): ([u8; 32], Epoch, Scale),
+        claims: impl IntoIterator<Item = (&'a PreparedStation, SignedReport)>,
+    ) -> Vec<SignedReport> {
+        let (mut reports, mut equations, mut sums) = (Vec::new(), Vec::new(), Vec::new());
+        for (station, report) in claims {
+            if station.key.to_bytes() == report.station.0 {
+                let text = Report { charter, epoch, level_mm: report.level_mm, scale }.message();
+                let equation = Equation::new(text.as_bytes(), &report.signature, &station.key);
+                sums.push(station.product(&equation.k));
+                equations.push(equation);
+                reports.push(report);
+            }
+        }
+        let checked = reports.into_iter().zip(conclude(&equations, sums, self.0.iter()));
+        checked.filter_map(|(report, is_genuine)| is_genuine.then_some(report)).collect()
+    }
+}
+
 fn verify_by(
     key: &GroupKey,
     [of_base, of_key]: [impl Iterator<Item: AsRef<[EdwardsPoint]>>; 2],
@@ -76,19 +142,29 @@ fn verify_by(
 ) -> Vec<bool> {
     let equations = Vec::from_iter(readings.iter().map(|it| Equation::of(it, key)));
     let mut sums = vec![EdwardsPoint::identity(); readings.len()];
+    add_products(&mut sums, of_key, &Vec::from_iter(equations.iter().map(|it| it.k)));
+    conclude(&equations, sums, of_base)
+}
+
+/// Whether each equation holds, given its `−k·A`.
+fn conclude(
+    equations: &[Equation],
+    mut sums: Vec<EdwardsPoint>,
+    of_base: impl Iterator<Item: AsRef<[EdwardsPoint]>>,
+) -> Vec<bool> {
     add_products(
         &mut sums,
         of_base,
         &Vec::from_iter(equations.iter().map(|it| it.s.unwrap_or(Scalar::ZERO))),
     );
-    add_products(&mut sums, of_key, &Vec::from_iter(equations.iter().map(|it| it.k)));
-    let of_small_order = EdwardsPoint::compress_batch(&EIGHT_TORSION);
-    let found = equations.iter().zip(EdwardsPoint::compress_batch_alloc(&sums));
-    found
-        .map(|(it, r)| {
-            it.s.is_some() && it.r == r.0 && of_small_order.iter().all(|small| small.0 != r.0)
-        })
-        .collect()
+    // The points of small order are encoded with the others, to share their one inversion.
+    sums.extend(EIGHT_TORSION);
+    let encoded = EdwardsPoint::compress_batch_alloc(&sums);
+    let (found, of_small_order) = encoded.split_at(equations.len());
+    let holds = |(it, r): (&Equation, &CompressedEdwardsY)| {
+        it.s.is_some() && it.r == r.0 && of_small_order.iter().all(|small| small.0 != r.0)
+    };
+    equations.iter().zip(found).map(holds).collect()
 }
 
 struct Equation {
@@ -100,9 +176,13 @@ struct Equation {
 
 impl Equation {
     fn of(SignedReading { reading, signature }: &SignedReading, key: &GroupKey) -> Self {
+        Self::new(reading.message().as_bytes(), signature, key)
+    }
+
+    fn new(message: &[u8], signature: &Signature, key: &GroupKey) -> Self {
         let (r, s) = signature.halves();
         let hash = Sha512::new_with_prefix(r).chain_update(key.to_bytes());
-        let hash = hash.chain_update(reading.message().as_bytes()).finalize();
+        let hash = hash.chain_update(message).finalize();
         let k = Scalar::from_bytes_mod_order_wide(&hash.into());
         Self { r, s: Scalar::from_canonical_bytes(s).into(), k }
     }
@@ -134,17 +214,24 @@ fn add_products(
         digits.extend(scalars.iter().map(|it| signed_digit(it, place * bits, bits)));
         for (sums, digits) in sums.chunks_mut(FETCHED_AT_ONCE).zip(digits.chunks(FETCHED_AT_ONCE)) {
             terms.clear();
-            terms.extend(
-                digits.iter().map(|it| of_place[it.unsigned_abs().saturating_sub(1) as usize]),
-            );
+            terms.extend(digits.iter().map(|it| *term(of_place, *it)));
             for ((sum, digit), term) in sums.iter_mut().zip(digits).zip(&terms) {
-                match digit.cmp(&0) {
-                    Ordering::Greater => *sum += term,
-                    Ordering::Less => *sum -= term,
-                    Ordering::Equal => {}
-                }
+                add_term(sum, *digit, term);
             }
         }
+    }
+}
+
+/// The multiple for a digit of this size.
+fn term(of_place: &[EdwardsPoint], digit: i32) -> &EdwardsPoint {
+    &of_place[digit.unsigned_abs().saturating_sub(1) as usize]
+}
+
+fn add_term(sum: &mut EdwardsPoint, digit: i32, term: &EdwardsPoint) {
+    match digit.cmp(&0) {
+        Ordering::Greater => *sum += term,
+        Ordering::Less => *sum -= term,
+        Ordering::Equal => {}
     }
 }
 
@@ -162,28 +249,38 @@ fn signed_digit(scalar: &Scalar, place: usize, bits: usize) -> i32 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{ReachId, Reading, Signature};
+    use crate::{ReachId, Reading};
 
     fn scalar(seed: u64) -> Scalar {
         Scalar::from_bytes_mod_order_wide(&Sha512::digest(seed.to_le_bytes()).into())
     }
 
     /// As the holder of the secret `scalar(0)` signs, but with any point added to `R`.
-    fn sign(key: &GroupKey, epoch: u64, nonce: Scalar, offset: EdwardsPoint) -> SignedReading {
-        let reading = Reading { reach: ReachId(7), epoch, time_ms: epoch * 5000, level_mm: 3412 };
+    fn sign(key: &GroupKey, message: &[u8], nonce: Scalar, offset: EdwardsPoint) -> Signature {
         let r = (EdwardsPoint::mul_base(&nonce) + offset).compress().0;
         let with = |s: Scalar| {
-            let bytes = [r, s.to_bytes()].concat().try_into().expect("64 bytes");
-            SignedReading { reading, signature: Signature::from_bytes(&bytes) }
+            Signature::from_bytes(&[r, s.to_bytes()].concat().try_into().expect("64 bytes"))
         };
-        with(nonce + Equation::of(&with(Scalar::ZERO), key).k * scalar(0))
+        with(nonce + Equation::new(message, &with(Scalar::ZERO), key).k * scalar(0))
     }
 
-    fn altered(mut signed: SignedReading, alter: impl FnOnce(&mut [u8; 64])) -> SignedReading {
-        let mut bytes = signed.signature.to_bytes();
+    fn altered(signature: Signature, alter: impl FnOnce(&mut [u8; 64])) -> Signature {
+        let mut bytes = signature.to_bytes();
         alter(&mut bytes);
-        signed.signature = Signature::from_bytes(&bytes);
-        signed
+        Signature::from_bytes(&bytes)
+    }
+
+    /// A sound signature, or one of the kinds on which libraries differ, by turns.
+    fn of_every_kind(key: &GroupKey, message: &[u8], turn: u64) -> Signature {
+        let (nonce, small) = (scalar(turn + 1), EIGHT_TORSION[turn as usize % 8]);
+        let sound = sign(key, message, nonce, EdwardsPoint::identity());
+        match turn % 5 {
+            0 => sound,
+            1 => sign(key, message, nonce, small),
+            2 => sign(key, message, Scalar::ZERO, small),
+            3 => altered(sound, add_the_order_to_s),
+            _ => altered(sound, |it| it[turn as usize / 8 % 64] ^= 1 << (turn % 8)),
+        }
     }
 
     fn add_the_order_to_s(bytes: &mut [u8; 64]) {
@@ -205,15 +302,10 @@ mod tests {
             let key = (EdwardsPoint::mul_base(&scalar(0)) + key_offset).compress();
             let key = GroupKey::from_bytes(&key.0).expect("a key");
             let reading = |epoch: u64| {
-                let (nonce, small) = (scalar(epoch + 1), EIGHT_TORSION[epoch as usize % 8]);
-                let sound = sign(&key, epoch, nonce, none);
-                match epoch % 5 {
-                    0 => sound,
-                    1 => sign(&key, epoch, nonce, small),
-                    2 => sign(&key, epoch, Scalar::ZERO, small),
-                    3 => altered(sound, add_the_order_to_s),
-                    _ => altered(sound, |it| it[epoch as usize / 8 % 64] ^= 1 << (epoch % 8)),
-                }
+                let reading =
+                    Reading { reach: ReachId(7), epoch, time_ms: epoch * 5000, level_mm: 3412 };
+                let signature = of_every_kind(&key, reading.message().as_bytes(), epoch);
+                SignedReading { reading, signature }
             };
             let readings = Vec::from_iter((0..count).map(reading));
             let singly = Vec::from_iter(readings.iter().map(|it| it.verify(&key).is_ok()));
@@ -223,6 +315,36 @@ mod tests {
             }
             assert_eq!(singly.contains(&true) && singly.contains(&false), count > 0);
         }
+    }
+
+    #[test]
+    fn many_reports_get_exactly_the_answers_of_the_single_check() {
+        let (charter, epoch, scale) = ([7; 32], 359_812_345, Scale::default());
+        let keys = EIGHT_TORSION.map(|it| (EdwardsPoint::mul_base(&scalar(0)) + it).compress().0);
+        let stations = keys.map(|it| PreparedStation::new(NodeKey(it)).expect("a key"));
+        let claim = |turn: u64| {
+            let (station, level_mm) = (&stations[turn as usize / 40 % 8], turn as i32);
+            let text = Report { charter, epoch, level_mm, scale }.message();
+            let signature = of_every_kind(&station.key, text.as_bytes(), turn);
+            (
+                station,
+                SignedReport { station: NodeKey(station.key.to_bytes()), level_mm, signature },
+            )
+        };
+        let checker = ReportChecker::default();
+        for count in [0, 1, 30, 3200] {
+            let claims = Vec::from_iter((0..count).map(claim));
+            let reports = claims.iter().map(|it| it.1);
+            let singly =
+                Vec::from_iter(reports.filter(|it| it.verify(charter, epoch, scale).is_ok()));
+            assert!((count / 40..=count).contains(&(singly.len() as u64)));
+            assert_eq!(checker.genuine((charter, epoch, scale), claims), singly, "among {count}");
+        }
+        let misnamed = SignedReport { station: NodeKey(keys[1]), ..claim(0).1 };
+        assert_eq!(checker.genuine((charter, epoch, scale), [(&stations[0], misnamed)]), []);
+        assert!(
+            EIGHT_TORSION.iter().all(|it| PreparedStation::new(NodeKey(it.compress().0)).is_none())
+        );
     }
 
     #[test]

@@ -45,7 +45,7 @@ pub use batch::Batch;
 #[cfg(feature = "roster")]
 pub use bracket::{Bracket, Reported, Unconfirmed};
 #[cfg(feature = "roster")]
-pub use bulk::PreparedKey;
+pub use bulk::{PreparedKey, PreparedStation, ReportChecker};
 #[cfg(feature = "roster")]
 pub use challenge::{Attestation, Challenge, ChallengeAnswer, Signers};
 #[cfg(feature = "roster")]
