@@ -31,10 +31,9 @@ const MAX_ANSWER_BYTES: usize = 512 * 1024;
 const MAX_EVENT_BYTES: usize = 384 * 1024;
 /// Shorter than the time for which servers keep an idle connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// To each server. History comes over several at once, and a new one would start slowly each time.
-const MAX_IDLE_CONNECTIONS: usize = 16;
 const BUFFER_BYTES: usize = 16 * 1024;
 /// Each takes a file descriptor, and a relay that starts has several questions for every reach.
+/// All of them may stay open when idle: each one that is closed holds a port for a minute, and ports run out.
 const REQUESTS_PER_SERVER: usize = 256;
 
 #[derive(Debug, thiserror::Error)]
@@ -146,7 +145,8 @@ impl Client {
         timeout(self.timeout, open).await.map_err(|_| ClientError::TimedOut)?
     }
 
-    async fn exchange(
+    /// Sends any request. `server` is whose turns it waits for.
+    pub async fn exchange(
         &self,
         server: &str,
         request: request::Builder,
@@ -206,7 +206,7 @@ fn pooled<C: Connect + Clone>(connector: C) -> legacy::Client<C, Full<Bytes>> {
     legacy::Client::builder(TokioExecutor::new())
         .pool_timer(TokioTimer::new())
         .pool_idle_timeout(IDLE_TIMEOUT)
-        .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS)
+        .pool_max_idle_per_host(REQUESTS_PER_SERVER)
         .http1_max_buf_size(BUFFER_BYTES)
         .build(connector)
 }
@@ -281,6 +281,11 @@ pub struct Events {
 }
 
 impl Events {
+    /// The next event, if it has been received already.
+    pub fn next_received(&mut self) -> Result<Option<Event>, ClientError> {
+        self.parser.take_event()
+    }
+
     /// The next event, if it comes within `patience`. Safe to cancel.
     pub async fn next(&mut self, patience: Duration) -> Result<Event, ClientError> {
         let next = async {

@@ -24,24 +24,32 @@ impl ReportedEvents {
         Self { events, due: Instant::now() }
     }
 
-    /// The next event of another kind. The reports before it go to `take`, and do not extend the patience.
+    /// The next event of another kind. The reports before it go to `take`, those that came together at once.
+    /// They do not extend the patience.
     pub async fn next<F: Future<Output = ()>>(
         &mut self,
         period: Duration,
         patience: Duration,
-        take: impl Fn(ReportEventJson) -> F,
+        take: impl Fn(Vec<ReportEventJson>) -> F,
     ) -> Result<Event, ClientError> {
         let asked = Instant::now();
         loop {
-            let event = self.events.next(patience.saturating_sub(asked.elapsed())).await?;
-            if event.kind != "report" {
+            let mut next = Some(self.events.next(patience.saturating_sub(asked.elapsed())).await?);
+            let (now, mut reports) = (Instant::now(), Vec::new());
+            while let Some(event) = next.take_if(|it| it.kind == "report") {
+                self.due = self.due.max(now) + period / MAX_STATIONS as u32;
+                if self.due > now + period * BURST_PERIODS {
+                    return Err(ClientError::Malformed("it has too many reports".into()));
+                }
+                reports.push(event.json()?);
+                next = self.events.next_received()?;
+            }
+            if !reports.is_empty() {
+                take(reports).await;
+            }
+            if let Some(event) = next {
                 return Ok(event);
             }
-            self.due = self.due.max(Instant::now()) + period / MAX_STATIONS as u32;
-            if self.due > Instant::now() + period * BURST_PERIODS {
-                return Err(ClientError::Malformed("it has too many reports".into()));
-            }
-            take(event.json()?).await;
         }
     }
 }

@@ -15,11 +15,14 @@ use basin_archive::Status;
 use basin_reading::warning::{Code, Warning};
 use basin_reading::{ChainPosition, Outcome, Roster};
 use futures_util::future::join;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::reach::{Fault, Reach, lock};
-use crate::{bridge, mend, report_gaps, reports, voucher};
+use crate::notices::change_or_beat;
+use crate::reach::{Fault, Lacks, Reach, lock};
+use crate::{bridge, mend, report_gaps, reports, seek, voucher};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 const OPEN_TIMEOUT: Duration = Duration::from_secs(4);
@@ -49,6 +52,13 @@ pub struct Told {
     founded: BTreeSet<String>,
 }
 
+impl Told {
+    /// How many sources answer, and have shown nothing that a reach has only after its founding.
+    pub fn awaiting_founders(&self) -> usize {
+        self.answering.difference(&self.founded).count()
+    }
+}
+
 /// Keeps one task on each source, and the reach's status up to date.
 pub async fn supervise(reach: Arc<Reach>) {
     let mut tasks = JoinSet::new();
@@ -62,17 +72,23 @@ pub async fn supervise(reach: Arc<Reach>) {
             followers.entry(source).or_insert_with_key(start);
         }
         publish_status(&reach);
-        timeout(REVIEW_EVERY, changes.changed()).await.ok();
+        let witnesses = !seek::hears_an_honest_witness(&reach, &reach.newest_roster());
+        let lacks = Lacks { voucher: reach.lacks_voucher(), witnesses };
+        reach.lacks.send_if_modified(|it| std::mem::replace(it, lacks) != lacks);
+        change_or_beat(&mut changes, REVIEW_EVERY).await;
     }
 }
 
 async fn attend(reach: Arc<Reach>, source: String) {
-    tokio::select! {
-        () = follow(&reach, &source) => {}
-        () = voucher::run(&reach, &source) => {}
-        () = report_gaps::fill_from_a_witness(&reach, &source) => {}
-        _ = async { tokio::join!(greet(&reach, &source), mend::run(&reach, &source)) } => {}
-    }
+    let (reach, source) = (&reach, source.as_str());
+    let work = [
+        follow(reach, source).boxed(),
+        voucher::run(reach, source).boxed(),
+        report_gaps::fill_from_a_witness(reach, source).boxed(),
+        join(greet(reach, source), mend::run(reach, source)).map(drop).boxed(),
+    ];
+    // Unlike `select!`, this polls only the one that was woken.
+    FuturesUnordered::from_iter(work).next().await;
 }
 
 /// The lock keeps an older status from replacing a newer.
@@ -99,7 +115,7 @@ fn status(reach: &Reach, told: &Told) -> Status {
     status.warnings.extend(reach.review_its_disk());
     let roster = reach.archive.roster_in_force();
     let (Some(_), Some(roster)) = (reach.archive.keyed(), &roster) else {
-        let awaiting_founders = told.answering.difference(&told.founded).count();
+        let awaiting_founders = told.awaiting_founders();
         status.is_cut_off = roster.is_some_and(|it| could_sign_without(&it, awaiting_founders));
         status.warnings.push(Warning::KeyUnproved);
         return status;
@@ -187,7 +203,14 @@ async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Resul
     // When the stream was opened, by the source's clock, as its promptest event shows it.
     let mut opened_ms = 0;
     for count in 1.. {
-        let event = reports::next_event(reach, &mut events, patience).await?;
+        let event = loop {
+            let event = reports::next_event(reach, &mut events, patience).await;
+            if !(matches!(event, Err(ClientError::TimedOut))
+                && awaits_founders(reach, source).await)
+            {
+                break event?;
+            }
+        };
         let mut has_backed_up = false;
         if let Ok(EventJson { outcome, clock_ms: Some(clock_ms), parked, .. }) = event.json() {
             reach.parked.set(source, parked);
@@ -226,6 +249,12 @@ async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Resul
         }
     }
     Ok(())
+}
+
+/// Before the founding a stream is silent. To open it again and again, for every reach, would use up the ports.
+async fn awaits_founders(reach: &Reach, source: &str) -> bool {
+    reach.archive.keyed().is_none()
+        && reach.notice_from(source).await.is_some_and(|it| it.is_keyless)
 }
 
 /// Takes the source's newest reading, since this relay's clock may not know how many are due. A source

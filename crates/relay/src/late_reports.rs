@@ -11,6 +11,7 @@ use basin_archive::Finding;
 use basin_reading::Outcome;
 use tokio::time::sleep;
 
+use crate::notices::next_beat;
 use crate::reach::{Reach, lock};
 use crate::reports::{Untaken, can_judge, genuine_news};
 
@@ -21,15 +22,25 @@ const PAUSE: Duration = Duration::from_millis(250);
 pub async fn follow(reach: &Arc<Reach>, witness: &str) {
     let (period, mut cursor) =
         (Duration::from_millis(reach.archive.schedule().period_ms), LateCursor::default());
+    // The state of the log when it was last read to its end.
+    let mut read = None;
     loop {
         reach.parked.wait_for(witness).await;
+        let log = reach.notice_from(witness).await.map(|it| it.late_log);
+        if log.is_some() && log == read {
+            next_beat(period).await;
+            continue;
+        }
         match copy(reach, witness, cursor).await {
             Ok(next) if next != cursor => {
                 cursor = next;
                 lock(&reach.copied).entry(witness.into()).or_default().before_late_file = next.file;
                 sleep(PAUSE).await;
             }
-            Ok(_) => sleep(period).await,
+            Ok(_) => {
+                read = log;
+                next_beat(period).await;
+            }
             Err(why) => {
                 tracing::debug!(reach = %reach.archive.reach(), witness, %why, "got no late reports");
                 sleep(period).await;
@@ -72,7 +83,7 @@ fn record(reach: &Reach, reports: Vec<ReportEventJson>) -> Result<(), Untaken> {
         if !can_judge(&roster, &report) {
             return Err(Untaken::UnknownRoster);
         }
-        let news = genuine_news((archive, &roster), epoch, &[report]);
+        let news = genuine_news((archive, &roster), epoch, [&report]);
         if !news.is_empty() {
             archive.record_reports(epoch, &news)?;
             without_a_reading.extend((!is_signed).then_some(epoch));

@@ -25,6 +25,7 @@ pub mod in_order;
 mod late_reports;
 pub mod leaver;
 mod mend;
+mod notices;
 mod parked;
 mod peers;
 mod pins;

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use tokio::time::{sleep, timeout};
 
 use crate::follow::{admit, rest_after};
+use crate::notices::next_beat;
 use crate::reach::{Fault, Reach};
 use crate::{mend, reports};
 
@@ -46,7 +47,7 @@ pub async fn hear_warnings(reach: Arc<Reach>, peer: String, alerts: AlertMemory)
             let answer = ask(&reach.services.client, &peer, format!("/alerts/{id}/standing")).await;
             alerts.hear(id, &peer, &answer);
         }
-        sleep(RETRY).await;
+        next_beat(RETRY).await;
     }
 }
 

@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use crate::ReportRetention;
+use crate::notices::next_beat;
 use crate::reach::{Reach, lock};
 use crate::reports::{Untaken, fetch};
 
@@ -69,7 +70,7 @@ async fn relieve(reach: &Arc<Reach>, witness: &str, turns: &Semaphore) {
                 Err(why) => rest(reach, witness, &why).await,
             }
         } else {
-            sleep(RETRY).await;
+            next_beat(RETRY).await;
         }
     }
 }

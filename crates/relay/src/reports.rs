@@ -15,8 +15,9 @@ use basin_archive::{Archive, StoreError};
 use basin_protocol::roster::KnownRoster;
 use basin_reading::warning::Warning;
 use basin_reading::{Epoch, SignedReport, SignedVoucher};
-use tokio::time::timeout;
+use tokio::sync::watch;
 
+use crate::notices::change_or_beat;
 use crate::reach::{Reach, lock};
 
 /// A stream's reports count only so near the present, which bounds the memory that they take.
@@ -38,56 +39,71 @@ pub enum Untaken {
 
 /// The stream's next event that is no report. The reports before it are taken.
 pub async fn next_event(
-    reach: &Reach,
+    reach: &Arc<Reach>,
     events: &mut ReportedEvents,
     patience: Duration,
 ) -> Result<Event, ClientError> {
-    let take = |event| take_live(reach, event);
-    events.next(Duration::from_millis(reach.archive.schedule().period_ms), patience, take).await
+    let take = async |reports: Vec<ReportEventJson>| {
+        for alike in reports.chunk_by(|a, b| (a.epoch, a.report.scale) == (b.epoch, b.report.scale))
+        {
+            take_live(reach, alike[0].epoch, alike).await;
+        }
+    };
+    events.next(Duration::from_millis(reach.archive.schedule().period_ms), patience, &take).await
 }
 
-async fn take_live(reach: &Reach, ReportEventJson { epoch, report }: ReportEventJson) {
+async fn take_live(reach: &Arc<Reach>, epoch: Epoch, events: &[ReportEventJson]) {
     let _turn = reach.report_checks.lock().await;
     if epoch.abs_diff(reach.archive.open_epoch()) > LIVE_EPOCHS {
         // The clock may be ahead, and the newest readings still need their reports. Those go to the
         // files alone, or old ones could push the present's out of memory.
         if reach.archive.newest(0..=Epoch::MAX).is_some_and(|it| epoch.abs_diff(it) <= LIVE_EPOCHS)
         {
-            let (archive, roster) = (reach.archive.clone(), reach.roster_at(epoch));
-            let keep = move || match &genuine_news((&archive, &roster), epoch, &[report])[..] {
+            let (own, events) = (reach.clone(), events.to_vec());
+            let keep = move || match &news_among(&own, epoch, &events)[..] {
                 [] => Ok(()),
-                news => archive.record_reports(epoch, news),
+                news => own.archive.record_reports(epoch, news),
             };
             reach.disk.aside(keep).await.ok();
         }
         return;
     }
     // Until the epoch is in memory, what follows would read its file on a thread that all reaches need.
-    if !reach.archive.has_reports_in_memory(epoch) {
+    if !reach.archive.has_reports_in_memory(epoch)
+        && reach.archive.report_files().is_some_and(|it| it.may_hold(epoch))
+    {
         let archive = reach.archive.clone();
         reach.disk.aside(move || archive.publish_reports(epoch, &[])).await.ok();
     }
-    if let news @ [_] =
-        &genuine_news((&reach.archive, &reach.roster_at(epoch)), epoch, &[report])[..]
-    {
-        reach.archive.publish_reports(epoch, news);
+    let news = news_among(reach, epoch, events);
+    if !news.is_empty() {
+        reach.archive.publish_reports(epoch, &news);
     }
+}
+
+fn news_among(reach: &Reach, epoch: Epoch, events: &[ReportEventJson]) -> Vec<SignedReport> {
+    genuine_news(
+        (&reach.archive, &reach.roster_at(epoch)),
+        epoch,
+        events.iter().map(|it| &it.report),
+    )
 }
 
 /// The claims that the archive lacks, and that a station of the epoch's roster has signed.
 ///
 /// A bad signature is not held against the source. Witnesses check by ZIP 215, so an honest one may pass
 /// on a liar's signature that the strict check here, and so an outside library, refuses.
-pub fn genuine_news(
+pub fn genuine_news<'a>(
     (archive, roster): (&Archive, &KnownRoster),
     epoch: Epoch,
-    claims: &[ReportJson],
+    claims: impl IntoIterator<Item = &'a ReportJson, IntoIter: Clone>,
 ) -> Vec<SignedReport> {
-    let held = archive.reports(epoch);
-    let claimed = roster.stations.iter().filter_map(|station| {
-        Some(claims.iter().find(|it| it.station == station.name)?.signed_by(station.key))
+    let (held, claims) = (archive.reports(epoch), claims.into_iter());
+    let lacking =
+        roster.stations.iter().filter(|it| held.iter().all(|held| held.station != it.key));
+    let news = lacking.filter_map(|station| {
+        Some(claims.clone().find(|it| it.station == station.name)?.signed_by(station.key))
     });
-    let news = claimed.filter(|report| held.iter().all(|it| it.station != report.station));
     news.filter(|it| it.verify(roster.charter_scope.0, epoch, roster.annex.scale).is_ok()).collect()
 }
 
@@ -152,7 +168,7 @@ pub async fn keep_saving(reach: Arc<Reach>) {
         let save = tokio::select! {
             biased;
             _ = syncs.changed() => Archive::sync_reports,
-            _ = timeout(SAVE_EVERY, changes.changed()) => Archive::save_reports,
+            () = until_unsaved(&reach, &mut changes) => Archive::save_reports,
         };
         let archive = reach.archive.clone();
         let Ok(saved) = reach.disk.aside(move || save(&archive)).await else { return };
@@ -160,6 +176,16 @@ pub async fn keep_saving(reach: Arc<Reach>) {
         let earlier = std::mem::replace(&mut *lock(&reach.unsaved), warning.clone());
         if let (Some(warning), None) = (warning, earlier) {
             tracing::warn!(reach = %reach.archive.reach(), "{warning}");
+        }
+    }
+}
+
+/// Returns at the next change or beat at which there is something to save, or a failure to try again.
+async fn until_unsaved(reach: &Reach, changes: &mut watch::Receiver<()>) {
+    loop {
+        change_or_beat(changes, SAVE_EVERY).await;
+        if reach.archive.has_unsaved_reports() || lock(&reach.unsaved).is_some() {
+            return;
         }
     }
 }

@@ -16,7 +16,7 @@ use basin_protocol::statement::{decode, encode};
 use basin_reading::Roster;
 use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::reach::{Reach, lock};
 
@@ -25,13 +25,17 @@ const REVIEW_EVERY: Duration = Duration::from_millis(500);
 const STATIONS_AT_ONCE: usize = 8;
 /// Each holds a file for every station that it has asked, and all reaches lose their witnesses together.
 pub(crate) const REACHES_AT_ONCE: usize = 32;
+/// Witnesses that await a founding are rightly silent, unless they have all left and lost their disks too.
+const ASK_FOUNDERS_EVERY: Duration = Duration::from_secs(600);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Never returns.
 pub async fn run(reach: Arc<Reach>, charter_path: PathBuf) {
     let (period, mut read_bytes) = (Duration::from_millis(reach.archive.schedule().period_ms), 0);
+    let mut asked_at = Instant::now();
     loop {
         sleep(REVIEW_EVERY).await;
+        reach.lacks.subscribe().wait_for(|it| it.witnesses).await.ok();
         let known = reach.newest_roster();
         if hears_an_honest_witness(&reach, &known) {
             continue;
@@ -41,7 +45,12 @@ pub async fn run(reach: Arc<Reach>, charter_path: PathBuf) {
         if std::mem::replace(&mut read_bytes, bytes) != bytes {
             read_the_file(&reach, charter_path.clone()).await;
         }
-        if reach.newest_generation() == known.generation {
+        let awaits_founders = reach.archive.keyed().is_none()
+            && lock(&reach.told).awaiting_founders() >= known.witness_quorum().one_honest();
+        if reach.newest_generation() == known.generation
+            && (!awaits_founders || asked_at.elapsed() > ASK_FOUNDERS_EVERY)
+        {
+            asked_at = Instant::now();
             ask_the_stations(&reach, &known).await;
         }
         // Stations pay for their bytes.
@@ -51,7 +60,7 @@ pub async fn run(reach: Arc<Reach>, charter_path: PathBuf) {
     }
 }
 
-fn hears_an_honest_witness(reach: &Reach, known: &Roster) -> bool {
+pub(crate) fn hears_an_honest_witness(reach: &Reach, known: &Roster) -> bool {
     lock(&reach.heard).len() >= known.witness_quorum().one_honest()
 }
 

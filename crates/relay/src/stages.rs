@@ -22,9 +22,9 @@ use basin_residents::{Config, Place, StagesByDatum};
 use basin_server::{Cache, Refusal, Segments};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
 
 use self::memory::{Memory, Remembered};
+use crate::notices::change_or_beat;
 use crate::reach::Reach;
 use crate::seek::has_all_rosters;
 
@@ -126,7 +126,7 @@ impl Stages {
             .is_none_or(|it| it.annex.datum == datum)
         {
             archive.set_fault("stages", fault.clone().filter(|_| archive.latest().is_some()));
-            timeout(LOOK_EVERY, changes.changed()).await.ok();
+            change_or_beat(&mut changes, LOOK_EVERY).await;
         }
         self.outdated.notify_one();
     }
@@ -136,9 +136,13 @@ impl Stages {
     fn newest_epoch(&self, archive: &Archive) -> Epoch {
         // The alerts take no bracket before its epoch's deadline.
         let ended = archive.schedule().epoch_at(archive.present_ms()).checked_sub(1);
-        let bracketed =
-            ended.filter(|it| archive.has_reports_in_memory(*it) && archive.bracket(*it).is_some());
-        let Some(newest) = bracketed.max(archive.latest().map(|it| it.epoch)) else {
+        let signed = archive.store().newest_signed().map(|it| it.0);
+        let bracketed = ended.filter(|it| {
+            Some(*it) > signed
+                && archive.has_reports_in_memory(*it)
+                && archive.bracket(*it).is_some()
+        });
+        let Some(newest) = bracketed.max(signed) else {
             return Epoch::MAX;
         };
         let in_force =

@@ -16,6 +16,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// Asks this source whenever the relay lacks the voucher.
 pub async fn run(reach: &Arc<Reach>, source: &str) {
     loop {
+        reach.lacks.subscribe().wait_for(|it| it.voucher).await.ok();
         reach.parked.wait_for(source).await;
         match fetch(reach, source).await {
             Ok(()) => sleep(LOOK_EVERY).await,

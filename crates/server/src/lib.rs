@@ -151,6 +151,7 @@ struct Api {
     replays: Queues,
     memory: AnswerMemory,
     shared: SharedAnswers,
+    since_ms: u64,
 }
 
 impl Api {
@@ -189,6 +190,7 @@ impl Server {
             replays: Queues::new(1),
             shared: SharedAnswers::new(limits),
             memory: AnswerMemory::new(limits),
+            since_ms: basin_archive::now_ms(),
         };
         Self { api, limits, routes: Router::new(), wrap: Box::new(|router| router) }
     }
@@ -277,6 +279,7 @@ fn router(api: Arc<Api>, further_routes: Router) -> Router {
         .route("/v1/stream", get(stream::of_all_reaches).options(stream::preflight))
         .route("/v1/reaches/{reach}/status", get(operator::status))
         .route("/v1/reaches/{reach}/orders", post(operator::order))
+        .route("/v1/notices", get(reports::notices))
         .route("/v1/health", get(operator::reports))
         .route("/healthz", get(operator::health))
         .route("/metrics", get(operator::metrics))

@@ -7,7 +7,8 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::header::CONTENT_TYPE;
 use basin_api::wire::{
-    LateCursor, MAX_REPORT_EPOCHS_PER_ANSWER, OutcomeJson, Verdict, VoucherJson,
+    LateCursor, MAX_REPORT_EPOCHS_PER_ANSWER, NoticeJson, NoticesJson, OutcomeJson, Verdict,
+    VoucherJson,
 };
 use basin_archive::{Archive, Finding};
 use basin_reading::{Epoch, SignedReport, SignedVoucher};
@@ -139,6 +140,18 @@ pub async fn held(
         firsts.filter(|first| only.floods.is_none() || files.is(Finding::Flood, *first))
     });
     Ok(Cache::Never.on(Json(Vec::from_iter(firsts))))
+}
+
+/// The reaches that have late reports, restored readings or no key, so that a relay need not ask about each.
+pub async fn notices(State(api): State<Arc<Api>>) -> Answer {
+    let of_reach = |archive: &Archive| {
+        let has_restored = archive.status().documents.contains_key("restored");
+        let (late_reports, is_keyless) = (archive.late_reports_logged(), archive.keyed().is_none());
+        let notice = NoticeJson { late_reports, has_restored, is_keyless };
+        (notice != NoticeJson::default()).then(|| (archive.reach().to_string(), notice))
+    };
+    let reaches = api.archives.values().filter_map(of_reach).collect();
+    Ok(Cache::Never.on(Json(NoticesJson { since_ms: api.since_ms, reaches })))
 }
 
 /// A witness's log of the reports that stations have sent after an outage.

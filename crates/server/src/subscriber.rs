@@ -26,13 +26,18 @@ impl Subscription {
         let (mut events, (mut reader, mut writer)) =
             (self.events.into_data_stream(), socket.split());
         let (mut unsent, mut reserved, mut is_quiet) = (Vec::new(), None, true);
+        // Events that are ready together also share a chunk, which a client reads in one step.
+        let mut gathered = Vec::new();
         loop {
             let mut ignored = [0];
             tokio::select! {
                 biased;
-                next = events.next(), if unsent.len() < WRITE_BYTES => {
+                next = events.next(), if unsent.len() + gathered.len() < WRITE_BYTES => {
                     let Some(text) = next else { break };
-                    append(&mut unsent, &text.ok()?, self.is_chunked);
+                    gathered.extend_from_slice(&text.ok()?);
+                }
+                () = async {}, if !gathered.is_empty() => {
+                    append(&mut unsent, &std::mem::take(&mut gathered), self.is_chunked);
                     reserved = None;
                 }
                 written = writer.write(&unsent), if !unsent.is_empty() => {
@@ -48,6 +53,7 @@ impl Subscription {
                 }
             }
         }
+        append(&mut unsent, &gathered, self.is_chunked);
         unsent.extend(if self.is_chunked { LAST_CHUNK } else { b"" });
         writer.write_all(&unsent).await.ok()
     }

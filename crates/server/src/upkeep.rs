@@ -56,6 +56,9 @@ pub async fn save_spare_reports(archives: &[Archive]) {
         sleep(EVERY.mul_f64(at as f64 / archives.len() as f64)).await;
         while archive.has_spare_reports() {
             sleep(EVERY).await;
+            if !was_failing && !archive.has_unsaved_reports() {
+                continue;
+            }
             let own = archive.clone();
             let failure = queue.run_aside(move || own.save_spare_reports().err()).await.flatten();
             if let (false, Some(error)) =

@@ -1,5 +1,7 @@
 //! How a witness hands its reports over to the relays: the log of late ones, and the relays' receipts.
 
+use std::collections::BTreeMap;
+
 use basin_reading::{Epoch, NodeKey, Signature};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +22,24 @@ pub struct LateReportsJson {
     pub generation: u64,
     pub next: LateCursor,
     pub reports: Vec<ReportEventJson>,
+}
+
+/// `/v1/notices`: the reaches about which a relay has to ask. It leaves out those with nothing to say.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NoticesJson {
+    /// When the server began. Anything may have changed before that.
+    pub since_ms: u64,
+    pub reaches: BTreeMap<String, NoticeJson>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NoticeJson {
+    /// How many reports the log of late ones has gained since the start.
+    pub late_reports: u64,
+    /// The reach's status names readings that the witness had held as missed.
+    pub has_restored: bool,
+    /// The witness knows no key of the reach, so its stream has nothing to carry.
+    pub is_keyless: bool,
 }
 
 /// Which of one witness's reports a relay has on its disk.

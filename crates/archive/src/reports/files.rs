@@ -15,6 +15,7 @@ use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use basin_reading::{Epoch, MAX_STATIONS, NodeKey, Roster, Scale, Signature, SignedReport};
 
@@ -63,6 +64,8 @@ pub struct ReportFiles {
     seats: usize,
     /// The numbers of the files that exist.
     numbers: Mutex<BTreeSet<u64>>,
+    /// No file has a report of this epoch or a later one.
+    end: AtomicU64,
     /// Those that were written since their last sync.
     unsynced: Mutex<BTreeSet<u64>>,
     /// Those whose sync has failed. The system may go on showing bytes of theirs that the disk lacks.
@@ -78,6 +81,10 @@ impl ReportFiles {
         fs::create_dir_all(dir).map_err(at(dir))?;
         let numbers = BTreeSet::from_iter(list(dir, REPORTS)?);
         Ok(Self {
+            end: numbers
+                .last()
+                .map_or(0, |it| it.saturating_add(1).saturating_mul(FILE_EPOCHS))
+                .into(),
             inherited: numbers.clone().into(),
             numbers: numbers.into(),
             doubted: Mutex::default(),
@@ -94,6 +101,7 @@ impl ReportFiles {
         let (_writing, anew) = (lock(&self.writing), Self::open(&self.dir, self.seats)?);
         let numbers = lock(&anew.numbers).clone();
         lock(&self.unsynced).retain(|it| numbers.contains(it));
+        self.end.fetch_max(anew.end.load(SeqCst), SeqCst);
         *lock(&self.numbers) = numbers;
         self.vouchers.save_the_lost()
     }
@@ -151,7 +159,13 @@ impl ReportFiles {
         }
     }
 
+    /// If not, reading its reports needs no disk.
+    pub fn may_hold(&self, epoch: Epoch) -> bool {
+        epoch < self.end.load(SeqCst)
+    }
+
     pub(super) fn read(&self, epoch: Epoch, roster: &Roster) -> Option<Vec<SignedReport>> {
+        self.may_hold(epoch).then_some(())?;
         let number = *lock(&self.numbers).get(&(epoch / FILE_EPOCHS))?;
         let file = File::open(path(&self.dir, number, REPORTS)).ok()?;
         let entries = entries(&file, self.seats_in(&file).ok()?, epoch);
@@ -181,6 +195,7 @@ impl ReportFiles {
             self.forget(number, Finding::Whole);
         }
         lock(&self.unsynced).insert(number);
+        self.end.fetch_max(epoch.saturating_add(1), SeqCst);
         let mut entries = entries(&file, seats, epoch);
         for (entry, station) in entries.chunks_mut(ENTRY_BYTES).zip(&roster.stations) {
             if let Some(report) = reports.iter().find(|it| it.station == station.key) {

@@ -6,6 +6,7 @@
 
 use std::path::Path;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use basin_api::wire::{LateCursor, LateReportsJson, ReportEventJson, ReportJson};
 use basin_reading::{Epoch, NodeKey, Signature, SignedReport};
@@ -28,9 +29,15 @@ pub(super) struct LateLog {
     /// The file that it appends to, and how many reports that has. No file is appended to after a restart
     /// or a failed sync, since its end may not be on the disk.
     open: Mutex<Option<(u64, usize)>>,
+    /// How many reports this run has appended.
+    logged: AtomicU64,
 }
 
 impl LateLog {
+    pub(super) fn is_saved(&self) -> bool {
+        lock(&self.unsaved).is_empty()
+    }
+
     fn append(&self, dir: &Path, reports: &[(Epoch, SignedReport)]) -> Result<(), StoreError> {
         let mut open = lock(&self.open);
         let has_room = |(number, count): &(u64, usize)| {
@@ -46,6 +53,7 @@ impl LateLog {
         let path = path(dir, number, EXTENSION);
         lines::append(&path, &Vec::from_iter(reports.iter().map(line))).map_err(at(&path))?;
         *open = Some((number, count + reports.len()));
+        self.logged.fetch_add(reports.len() as u64, SeqCst);
         Ok(())
     }
 }
@@ -54,6 +62,11 @@ impl Archive {
     /// The server saves these verified reports within a second or so.
     pub fn take_late_reports(&self, reports: Vec<(Epoch, SignedReport)>) {
         lock(&self.held_reports().late.unsaved).extend(reports);
+    }
+
+    /// How many reports the log has gained since the start.
+    pub fn late_reports_logged(&self) -> u64 {
+        self.held_reports().late.logged.load(SeqCst)
     }
 
     pub fn has_saved_late_reports(&self, station: &NodeKey) -> bool {

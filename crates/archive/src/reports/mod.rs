@@ -119,6 +119,14 @@ impl Archive {
         self.write_reports(epoch, reports)
     }
 
+    /// Whether there may be anything to save. It never waits for the disk.
+    pub fn has_unsaved_reports(&self) -> bool {
+        let (held, place) = (self.held_reports(), self.report_files().zip(self.voucher()));
+        place.is_some_and(|(files, voucher)| !files.vouchers.has(&voucher))
+            || !held.late.is_saved()
+            || lock(&held.recent).values().any(|it| it.saved < it.reports.len())
+    }
+
     /// Writes what has been published since the last call to the files.
     pub fn save_reports(&self) -> Result<(), StoreError> {
         let recent = &self.held_reports().recent;

@@ -60,7 +60,11 @@ impl Archive {
         async move {
             loop {
                 let reader = archive.clone();
-                match tokio::task::spawn_blocking(move || reader.latest_in_doubt()).await {
+                let in_doubt = match archive.is_the_news_in_memory() {
+                    true => Ok(reader.latest_in_doubt()),
+                    false => tokio::task::spawn_blocking(move || reader.latest_in_doubt()).await,
+                };
+                match in_doubt {
                     Ok(Some(reading))
                         if archive.confirm().await.is_some() || has_all_rosters().await =>
                     {
@@ -81,6 +85,17 @@ impl Archive {
     /// Whether [`Archive::confirm_scales`] has been called, whose future must then be kept running.
     pub fn doubts_scales(&self) -> bool {
         self.held_reports().known_scale.get().is_some()
+    }
+
+    /// Whether only the newest reading may be in doubt, and that can be found out without the disk.
+    fn is_the_news_in_memory(&self) -> bool {
+        let known = self.held_reports().known_scale.get().and_then(|it| *lock(it));
+        known.zip(self.store().newest_signed()).is_some_and(|(known, (epoch, _))| {
+            let epochs = known.epoch..=epoch;
+            self.newest(0..=Epoch::MAX) == Some(epoch)
+                && epoch.abs_diff(known.epoch) <= 1
+                && epochs.into_iter().all(|it| self.has_reports_in_memory(it))
+        })
     }
 
     /// The newest reading, if its scale is not known.

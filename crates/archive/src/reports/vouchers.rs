@@ -81,6 +81,12 @@ impl Vouchers {
         Ok(())
     }
 
+    /// Whether it is known to keep this voucher. It never reads the disk.
+    pub fn has(&self, signed: &SignedVoucher) -> bool {
+        let is_among = |held: &ByDate| held.values().any(|it| it.signature == signed.signature);
+        self.held.get().is_some_and(|held| is_among(&lock(held)))
+    }
+
     /// Writes those again whose files are gone.
     pub fn save_the_lost(&self) -> Result<(), StoreError> {
         let (_writing, held) = (lock(&self.writing), self.held.get().map(|it| lock(it).clone()));

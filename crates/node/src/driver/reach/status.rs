@@ -48,7 +48,8 @@ impl Showing {
     /// A summary keeps the last details, for a client that gets no newer in time.
     pub fn show(&mut self, archive: &Archive, mut status: basin_archive::Status) {
         if status.detailed_at.is_none() {
-            let last = Arc::unwrap_or_clone(archive.status());
+            let mut last = Arc::unwrap_or_clone(archive.status());
+            last.documents.append(&mut status.documents);
             (status.metrics, status.samples, status.documents) =
                 (last.metrics, last.samples, last.documents);
             (status.confirmations, status.evidence) = (last.confirmations, last.evidence);
@@ -163,6 +164,7 @@ impl Reach {
             stations_heard: told.stations_heard,
             warnings,
             health: told.health.clone(),
+            documents: told.documents.clone(),
             ..Default::default()
         }
     }
