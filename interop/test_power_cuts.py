@@ -178,7 +178,7 @@ def trial(tmp_path_factory):
         trial.is_over = True
 
 
-def test_an_epoch_costs_a_station_two_syncs_and_a_witness_four(trial):
+def test_an_epoch_costs_a_station_two_syncs_and_a_witness_three(trial):
     """A late message or a page costs more, so this waits for three epochs without one."""
 
     def takes_no_more(name, most):
@@ -188,15 +188,15 @@ def test_an_epoch_costs_a_station_two_syncs_and_a_witness_four(trial):
         return signed == 3 and len(trial.syncs.so_far(name)) - before <= 3 * most
 
     wait_for("a station's six syncs", lambda: takes_no_more("r01-s01", 2))
-    wait_for("a witness's twelve syncs", lambda: takes_no_more("w1", 4))
+    wait_for("a witness's nine syncs", lambda: takes_no_more("w1", 3))
 
 
 @pytest.mark.parametrize(
     ("files", "lost"),
     [
         ("*/r01-s*/state-?.log", {"permits", "saved epochs", "readings of r01-s01"}),
-        ("*/w?/*/state-?.log", {"locks", "readings of w1"}),
-        ("*/w?/*.mark", {"marks"}),
+        ("*/w?/data/shared-?.log", {"locks", "readings of w1"}),
+        ("*/w?/identity.marks-*.log", {"marks"}),
         ("*/relay1/*.outcomes", {"readings of relay1"}),
     ],
 )

@@ -58,7 +58,7 @@ def test_a_server_starts_without_a_faulty_reach_and_opens_it_later(tmp_path, hun
 def test_a_witness_stops_though_a_disk_hangs(tmp_path):
     with small_basin(tmp_path, reaches=2) as basin:
         basin.up()
-        disk = Disk(tmp_path, basin.config_file("w1").parent / "data/r02")
+        disk = Disk(tmp_path, basin.config_file("w1").parent / "data")
         basin.kill("w1")
         with disk.for_new_processes():
             witness = subprocess.Popen(basin.cluster.processes["w1"].argv)

@@ -8,6 +8,7 @@ from pathlib import Path
 
 ERASED = 0xFFFFFFFF
 SEGMENT_EPOCHS = 3584
+TICKET = b"\xff" * 12
 
 
 def _varint(data: bytes) -> int:
@@ -28,8 +29,8 @@ def _changes(data: bytes) -> Iterator[tuple[str, bytes | None, int]]:
         at = end
 
 
-def _journal(state: Path) -> dict[str, bytes]:
-    logs = [it for it in map(Path.read_bytes, state.glob("state-?.log")) if it[:8] == b"basinlog"]
+def _journal(directory: Path, pattern: str) -> dict[str, bytes]:
+    logs = [it for it in map(Path.read_bytes, directory.glob(pattern)) if it[:8] == b"basinlog"]
     values: dict[str, bytes | None] = {}
     for log in sorted(logs, key=lambda it: struct.unpack_from("<Q", it, 12)):
         (salt,), at = struct.unpack_from("<I", log, 20), 28
@@ -43,11 +44,32 @@ def _journal(state: Path) -> dict[str, bytes]:
     return {label: value for label, value in values.items() if value is not None}
 
 
+def _section(log: dict[str, bytes], reach: str, tag: bytes) -> dict[str, bytes]:
+    prefix = f"{reach}-{int.from_bytes(tag, 'little'):x}-"
+    return {label.removeprefix(prefix): it for label, it in log.items() if label.startswith(prefix)}
+
+
+def _values(data: Path, reach: str) -> dict[str, bytes]:
+    values = _journal(data / reach / "state", "state-?.log")
+    changes = _section(_journal(data, "shared-?.log"), reach, values.pop("section-tag", b""))
+    kept = {label: it for label, it in values.items() if label not in changes}
+    return kept | {label: it[1:] for label, it in changes.items() if it}
+
+
+def _mark(node: Path, reach: str) -> bytes:
+    file = (node / f"identity.{reach}.mark").read_bytes()
+    held = file[1 : 1 + file[0]]
+    if not held.startswith(TICKET):
+        return held
+    log = _journal(node, f"identity.marks-{held[len(TICKET)]}.?.log")
+    return _section(log, reach, held[-8:]).get("mark", b"")
+
+
 class Saved:
     """One reach in the directory of a station, a witness or a relay."""
 
     def __init__(self, node: Path, reach: str = "r01"):
-        self.values = _journal(node / "data" / reach / "state")
+        self.values = _values(node / "data", reach)
         self.readings = self.epochs_of("reading-")
         for path in node.glob(f"data/{reach}/**/*.outcomes"):
             segment, first = path.read_bytes(), int(path.stem[3:]) * SEGMENT_EPOCHS
@@ -63,7 +85,7 @@ class Saved:
         self.marked_at_ms = 0
         """When the mark's copy was saved, which is what its count of saves shows."""
         with contextlib.suppress(FileNotFoundError, IndexError):
-            self.marked_at_ms = _varint((node / f"identity.{reach}.mark").read_bytes()[3:])
+            self.marked_at_ms = _varint(_mark(node, reach)[2:])
 
     def epochs_of(self, *prefixes: str) -> set[int]:
         """For the kinds of value that begin with an epoch."""

@@ -19,6 +19,7 @@ use bytes::Bytes;
 use tokio::sync::watch;
 
 use crate::challenge::Challenges;
+use crate::crowding::Crowding;
 use crate::present::Rounds;
 use crate::reports::{ReportFiles, Reports};
 use crate::retention::Retention;
@@ -103,6 +104,8 @@ struct Shared {
     rounds: Rounds,
     challenges: [Challenges; 2],
     conflicts: AtomicU64,
+    crowding: Crowding,
+    scrub_place: Mutex<Option<Epoch>>,
     changes: watch::Sender<()>,
     revision: AtomicU64,
     key_revision: AtomicU64,
@@ -136,6 +139,8 @@ impl Archive {
             rounds: Rounds::default(),
             challenges: Default::default(),
             conflicts: AtomicU64::new(0),
+            crowding: Crowding::default(),
+            scrub_place: Mutex::default(),
             changes: watch::Sender::new(()),
             revision: AtomicU64::new(0),
             key_revision: AtomicU64::new(0),
@@ -160,14 +165,48 @@ impl Archive {
         self.write(outcomes, Durability::Synced)
     }
 
-    /// Likewise, but serves them at once. They outlast the process, and after
-    /// [`Archive::sync_outcomes`] a power cut too. Until then the owner must be able to restore them.
-    pub fn record_unsynced(&self, outcomes: &[(Epoch, Outcome)]) -> Result<(), StoreError> {
-        self.write(outcomes, Durability::Unsynced).map(drop)
+    /// Likewise, with the proofs of those that are missed. Without an outcome it wakes no subscriber.
+    pub fn record_proven(
+        &self,
+        runs: Vec<MissedRun>,
+        outcomes: &[(Epoch, Outcome)],
+    ) -> Result<(), StoreError> {
+        if !runs.is_empty() {
+            self.record_missed(runs)?;
+        }
+        if outcomes.is_empty() { Ok(()) } else { self.record(outcomes).map(drop) }
+    }
+
+    /// Likewise, but serves them at once. They outlast a crash only
+    /// after [`Archive::sync_outcomes`]. Until then the owner must be able to restore them.
+    pub fn record_unsynced(
+        &self,
+        runs: Vec<MissedRun>,
+        outcomes: &[(Epoch, Outcome)],
+    ) -> Result<(), StoreError> {
+        self.0.missed.defer(runs);
+        let durability =
+            if self.is_crowded() { Durability::Deferred } else { Durability::Unsynced };
+        self.write(outcomes, durability).map(drop)
+    }
+
+    /// Puts every outcome where other programs can read it, without a sync.
+    pub fn write_outcomes(&self) -> Result<(), StoreError> {
+        self.0.store.write(&[], Durability::Unsynced).map(drop)
     }
 
     pub fn sync_outcomes(&self, epochs: &[Epoch]) -> Result<(), StoreError> {
+        self.0.missed.record_deferred(|run| self.is_paged(run))?;
+        self.write_outcomes()?;
         self.0.store.sync(epochs)
+    }
+
+    pub(crate) fn crowding(&self) -> &Crowding {
+        &self.0.crowding
+    }
+
+    pub(crate) fn scrub_place(&self) -> &Mutex<Option<Epoch>> {
+        &self.0.scrub_place
     }
 
     fn write(
@@ -208,6 +247,8 @@ impl Archive {
             return Ok(());
         }
         let _recording = lock(&self.0.recording);
+        // A backup that finds a page must find its outcomes.
+        self.write_outcomes()?;
         // First, since a page that is held is not fetched again.
         for signed in pages.iter().filter(|it| !self.is_paged(&it.page.epochs())) {
             self.withdraw_misses(&signed.page)?;

@@ -79,14 +79,21 @@ impl Archive {
     }
 
     /// Reads one more segment, on a walk from the newest outcome back to the first, which then starts again.
-    /// Its place is saved, or a server that is restarted often would never reach its oldest files.
+    /// Its place is saved, or a server that is restarted often would never reach its oldest files. A crowded
+    /// server saves it one time in 16.
     pub fn scrub_further(&self) -> Option<()> {
         let first_epoch = self.keyed()?.first_epoch;
         let newest = self.newest(first_epoch..=Epoch::MAX)?;
-        let saved = fs::read_to_string(self.scrub_path()).ok().and_then(|it| it.parse().ok());
+        let known = *lock(self.scrub_place());
+        let place = known.or_else(|| fs::read_to_string(self.scrub_path()).ok()?.parse().ok());
         let next =
-            self.scrub(saved.filter(|it| (first_epoch..=newest).contains(it)).unwrap_or(newest));
-        fs::write(self.scrub_path(), next.unwrap_or(Epoch::MAX).to_string()).ok()
+            self.scrub(place.filter(|it| (first_epoch..=newest).contains(it)).unwrap_or(newest));
+        let (next, minute) = (next.unwrap_or(Epoch::MAX), crate::now_ms() / 60_000);
+        *lock(self.scrub_place()) = Some(next);
+        if self.is_crowded() && !(minute + u64::from(self.reach().0)).is_multiple_of(16) {
+            return Some(());
+        }
+        fs::write(self.scrub_path(), next.to_string()).ok()
     }
 
     fn scrub_path(&self) -> PathBuf {

@@ -17,7 +17,7 @@ use basin_protocol::Event;
 use basin_protocol::restart::mark;
 use basin_reading::ReachId;
 
-use crate::store::MarkFile;
+use crate::store::MarkReader;
 use crate::{Charters, WitnessConfig, files, keys};
 
 /// A running witness looks so often, at turns that it has anyway.
@@ -79,6 +79,7 @@ pub fn vouch(
         ensure!(!given.is_empty(), "{name} does not serve {reach}");
     }
     let (mut words, mut unmarked) = (BTreeMap::new(), Vec::new());
+    let mut marks = MarkReader::default();
     for (reach, given) in given {
         let pin = keys::pin_path(&witness.identity, reach);
         let newest = given.max(keys::load_rosters(&pin).len() as u64);
@@ -89,7 +90,7 @@ pub fn vouch(
                  lacks some, put the authority's file of rosters beside its charter, and restart it"
             );
         }
-        let (_, copy) = MarkFile::open(&keys::mark_path(&pin));
+        let copy = marks.read(reach, &pin);
         match roster.is_some() || copy.is_some_and(|it| mark::knows_its_rosters(&it)) {
             true => _ = words.insert(reach, newest.to_string()),
             false => unmarked.push(reach),

@@ -32,7 +32,7 @@ impl Archive {
 
     pub fn save_spare_reports(&self) -> Result<(), StoreError> {
         let late = self.report_files().map_or(Ok(()), |files| self.save_late_reports(files));
-        self.save_reports().and(late)
+        self.save_reports_in_turn().and(late)
     }
 
     /// Age counts from the newest outcome or the clock, whichever is earlier.

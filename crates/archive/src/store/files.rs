@@ -139,7 +139,8 @@ fn parent(path: &Path) -> &Path {
 /// A whole file, with line ends in place of each block that cannot be read.
 pub fn read_all_that_can_be(path: &Path) -> io::Result<Vec<u8>> {
     fs::read(path).or_else(|error| {
-        if may_pass(&error) {
+        // A file that was lacking may have been made since, which is no damage.
+        if may_pass(&error) || error.kind() == io::ErrorKind::NotFound {
             return Err(error);
         }
         let file = File::open(path)?;

@@ -45,12 +45,15 @@ pub struct MissedProofs {
     dir: PathBuf,
     /// Held while a file is written or removed.
     writer: Mutex<()>,
+    /// A few that are served, and are in no file yet. Their owner can restore them.
+    deferred: Mutex<Vec<MissedRun>>,
 }
 
 impl MissedProofs {
     /// The directory must exist. The last process may have failed to sync any file, so each is written again.
     pub fn open(dir: &Path) -> Result<Self, StoreError> {
-        let proofs = Self { dir: dir.to_owned(), writer: Mutex::default() };
+        let (writer, deferred) = Default::default();
+        let proofs = Self { dir: dir.to_owned(), writer, deferred };
         proofs.write_again().map(|()| proofs)
     }
 
@@ -60,6 +63,26 @@ impl MissedProofs {
             let numbers = files::list(&self.dir, shelf.extension)?;
             files::write_all_again(numbers.into_iter().map(|number| self.path((shelf, number))))
         })
+    }
+
+    /// Serves them from memory until [`MissedProofs::record_deferred`].
+    pub fn defer(&self, runs: Vec<MissedRun>) {
+        let mut deferred = lock(&self.deferred);
+        for run in runs {
+            if !deferred.iter().any(|it| covers(&it.0, &run.0)) {
+                deferred.push(run);
+            }
+        }
+    }
+
+    pub fn record_deferred(
+        &self,
+        is_needless: impl Fn(&RangeInclusive<Epoch>) -> bool,
+    ) -> Result<(), StoreError> {
+        let runs = lock(&self.deferred).clone();
+        self.record(&Vec::from_iter(runs.iter().filter(|it| !is_needless(&it.0)).cloned()))?;
+        lock(&self.deferred).retain(|it| !runs.contains(it));
+        Ok(())
     }
 
     /// Returns once they are durable. A run within one that is held writes nothing.
@@ -85,7 +108,10 @@ impl MissedProofs {
     /// and none lies within another.
     pub fn overlapping(&self, epochs: &RangeInclusive<Epoch>) -> Vec<MissedRun> {
         let files = SHORT.files_of(epochs).chain(LONG.files_of(epochs));
+        // These first, so that one which is being written is found in one place or the other.
+        let deferred = lock(&self.deferred).clone().into_iter();
         let held = files.flat_map(|file| self.read(file, *epochs.start()));
+        let held = held.chain(deferred.filter(|(run, _)| run.end() >= epochs.start()));
         let mut runs: Vec<_> = held.filter(|(run, _)| run.start() <= epochs.end()).collect();
         runs.sort_by_key(|(run, _)| (Epoch::MAX - run.end(), *run.start()));
         runs.dedup_by(|inner, outer| covers(&outer.0, &inner.0));

@@ -192,6 +192,7 @@ impl<T: Send + 'static> Opener<T> {
         let lacking = Vec::from_iter(self.unopened.keys().copied().map(Some).chain(named));
         let unopened = [lacking.clone(), self.late.iter().copied().map(Some).collect()].concat();
         for archive in archives {
+            archive.share_the_disk_among(archives.len() + self.unopened.len());
             archive.set_process_warnings("charters", self.warnings());
             archive.set_unopened_reaches(unopened.clone());
             archive.set_unavailable_reaches(

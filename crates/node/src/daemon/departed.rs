@@ -87,7 +87,7 @@ impl Departed<'_> {
         let (mut store, mut saved) = Store::open(&self.plan.dir_of(rosters).join("state"))?;
         if self.plan.role == Role::Witness {
             let pin_path = keys::pin_path(&self.plan.identity, rosters.charter().reach);
-            store.pin_spares(&pin_path, &mut saved, false)?;
+            store.pin_spares(&pin_path, &mut saved)?;
         }
         saved.keys().filter(|label| label.is_secret()).try_for_each(|label| store.erase(label))?;
         store.sync()

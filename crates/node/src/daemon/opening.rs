@@ -9,7 +9,7 @@ use basin_protocol::roster::Rosters;
 use basin_protocol::statement::encode;
 use basin_protocol::{Identity, Role, Setup};
 
-use crate::store::{Disk, Store};
+use crate::store::{Disk, SharedLog, Store};
 use crate::{clock, keys};
 
 /// It borrows nothing, so a disk thread can do the work.
@@ -21,17 +21,23 @@ pub struct Opening {
     pub archive: Archive,
     pub identity: Arc<Identity>,
     pub backfill_bytes_per_s: u64,
+    /// A witness's, for its saved values and for the copies of its marks.
+    pub logs: Option<[SharedLog; 2]>,
 }
 
 impl Opening {
     pub fn open(self) -> Result<(Setup, Disk)> {
-        let Self { role, state_dir, pin_path, rosters, archive, identity, backfill_bytes_per_s } =
-            self;
-        let (mut store, mut saved) = Store::open(&state_dir)?;
-        let pinned_mark = store.pin_mark(&keys::mark_path(&pin_path));
-        if role == Role::Witness {
-            store.pin_spares(&pin_path, &mut saved, pinned_mark.is_some())?;
-        }
+        let (mut store, mut saved) = match &self.logs {
+            Some([log, _]) => Store::open_sharing(&self.state_dir, log, self.archive.reach())?,
+            None => Store::open(&self.state_dir)?,
+        };
+        let pinned_mark = match &self.logs {
+            Some([_, log]) => {
+                store.pin_copies((log, self.archive.reach()), &self.pin_path, &mut saved)?
+            }
+            None => store.pin_mark(&keys::mark_path(&self.pin_path)),
+        };
+        let Self { role, state_dir, pin_path, rosters, archive, identity, .. } = self;
         basin_protocol::saved::check(&saved)
             .with_context(|| format!("cannot use {}", state_dir.display()))?;
         let disk = Disk::open((store, &mut saved), archive, pin_path.clone())?;
@@ -46,7 +52,7 @@ impl Opening {
             pinned_mark,
             saved,
             entropy: Box::new(rand_core::OsRng),
-            backfill_bytes_per_s,
+            backfill_bytes_per_s: self.backfill_bytes_per_s,
             now: clock::now(),
         };
         Ok((setup, disk))

@@ -3,9 +3,12 @@
 //! Writes reach the disk in their order, so a power cut leaves a state that the machine has been in.
 //! Neighbours that go to the same file share a sync.
 //!
-//! A new reading takes no sync of the archive. It shares the journal's, under a label that the machine
-//! never sees, and stays there until the archive is next synced. A start puts such readings back (D3).
+//! A new outcome takes no sync of the archive, and nor does its proof of `missed`. They share the journal's,
+//! under labels that the machine never sees, and stay there until the archive is next synced. A start puts
+//! them back (D3).
 
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -21,8 +24,12 @@ use zeroize::Zeroizing;
 use super::{Saved, Store};
 use crate::keys;
 
-/// The archive is synced once the journal holds so many readings for it.
-const MAX_JOURNALED_READINGS: usize = 64;
+/// The archive is synced once in so many epochs. Reaches take turns at that.
+const EPOCHS_IN_THE_JOURNAL: u64 = 64;
+/// More are history that is being copied, and go straight to the archive.
+pub const MOST_JOURNALED_AT_ONCE: usize = 16;
+const MISS_PREFIX: &str = "miss-";
+const PROOF_PREFIX: &str = "missed-run-";
 const CANNOT_RECORD: &str = "cannot write to the archive";
 
 pub enum Write {
@@ -58,68 +65,124 @@ pub struct Disk {
     pub store: Store,
     pub archive: Archive,
     pin_path: PathBuf,
-    /// The epochs whose readings are in the journal, and may not be durable in the archive.
-    journaled: Vec<Epoch>,
+    /// The epochs whose outcomes are in the journal, and may not be durable in the archive.
+    epochs: BTreeSet<Epoch>,
+    /// The labels of those outcomes and of their proofs.
+    labels: Vec<Label>,
+}
+
+/// What the archive may serve once the journal is synced.
+#[derive(Default)]
+struct Journaled {
+    runs: Vec<MissedRun>,
+    outcomes: Vec<(Epoch, Outcome)>,
 }
 
 impl Disk {
-    /// Moves the journal's readings from `saved`, which is what the store held, into the archive.
+    /// Moves the journal's outcomes from `saved`, which is what the store held, into the archive.
     pub fn open(
-        (mut store, saved): (Store, &mut Saved),
+        (store, saved): (Store, &mut Saved),
         archive: Archive,
         pin_path: PathBuf,
     ) -> Result<Self> {
-        let readings = Vec::from_iter(load(saved, READING_PREFIX).map(
-            |(epoch, level_mm, signature): SavedReading| {
+        let readings =
+            load(saved, READING_PREFIX).map(|(epoch, level_mm, signature): SavedReading| {
                 (epoch, Outcome::Signed { level_mm, signature })
-            },
-        ));
-        archive.record(&readings).context(CANNOT_RECORD)?;
-        for (label, _) in saved.extract_if(.., |label, _| label.0.starts_with(READING_PREFIX)) {
-            store.erase(&label)?;
-        }
-        Ok(Self { store, archive, pin_path, journaled: Vec::new() })
+            });
+        let misses = load(saved, MISS_PREFIX).map(|epoch: Epoch| (epoch, Outcome::Missed));
+        let mut outcomes = Vec::from_iter(readings.chain(misses));
+        let epochs = outcomes.iter().map(|it| it.0).collect();
+        // A reading may have replaced a `missed` since.
+        outcomes.retain(|it| it.1 != Outcome::Missed || archive.outcome(it.0).is_none());
+        let runs = load(saved, PROOF_PREFIX)
+            .map(|(run, proof): (RangeInclusive<Epoch>, Vec<u8>)| (run, proof.into()));
+        archive.record_unsynced(runs.collect(), &outcomes).context(CANNOT_RECORD)?;
+        let is_own = |Label(label): &Label| {
+            [READING_PREFIX, MISS_PREFIX, PROOF_PREFIX].iter().any(|it| label.starts_with(it))
+        };
+        let labels = saved.extract_if(.., |label, _| is_own(label)).map(|it| it.0).collect();
+        Ok(Self { store, archive, pin_path, epochs, labels })
     }
 
     /// Returns once the writes are durable, but for plain erasures, which share the next commit's sync.
     pub fn commit(&mut self, writes: &[Write]) -> Result<()> {
-        let mut readings = Vec::new();
+        let (mut news, mut is_its_turn) = (Journaled::default(), false);
         for run in writes.chunk_by(|a, b| a.is_for_the_archive() && b.is_for_the_archive()) {
             match run {
                 [Write::Put(label, value)] => self.store.put(label, value)?,
                 [Write::Erase(label)] => self.store.erase(label)?,
                 [Write::SyncMark] => self.store.sync_mark_next(),
-                [Write::Outcomes(outcomes)] if self.journal(outcomes) => readings.extend(outcomes),
+                _ if let Some(more) = self.as_news(run) => {
+                    is_its_turn |= more.outcomes.iter().any(|it| self.has_its_turn_in(it.0));
+                    self.journal(&more);
+                    news.runs.extend(more.runs);
+                    news.outcomes.extend(more.outcomes);
+                }
                 _ => {
                     // A page that is held is not fetched again, so it must not outlast its readings.
-                    self.sync_and_serve(&std::mem::take(&mut readings))?;
+                    self.sync_and_serve(std::mem::take(&mut news))?;
                     self.write_outside_the_store(run)?;
                 }
             }
         }
-        self.sync_and_serve(&readings)?;
-        if self.journaled.len() >= MAX_JOURNALED_READINGS {
+        self.sync_and_serve(news)?;
+        if is_its_turn || self.labels.len() as u64 > 2 * EPOCHS_IN_THE_JOURNAL {
             self.sync_archive()?;
         }
         Ok(())
     }
 
-    /// Puts the outcomes in the journal if they are one new reading, and returns whether they are.
-    fn journal(&mut self, outcomes: &[(Epoch, Outcome)]) -> bool {
-        let &[(epoch, Outcome::Signed { level_mm, signature })] = outcomes else { return false };
-        if self.journaled.contains(&epoch) || self.archive.newest_gap(epoch..=epoch).is_none() {
-            return false;
-        }
-        let reading: SavedReading = (epoch, level_mm, signature);
-        self.store.journal.put(&label_of(epoch), &encode(&reading));
-        self.journaled.push(epoch);
-        true
+    fn has_its_turn_in(&self, epoch: Epoch) -> bool {
+        epoch % EPOCHS_IN_THE_JOURNAL == u64::from(self.archive.reach().0) % EPOCHS_IN_THE_JOURNAL
     }
 
-    fn sync_and_serve(&mut self, readings: &[(Epoch, Outcome)]) -> Result<()> {
+    /// These writes, if they are a few proofs and outcomes of epochs that have had none.
+    fn as_news(&self, run: &[Write]) -> Option<Journaled> {
+        let mut news = Journaled::default();
+        for write in run {
+            match write {
+                Write::Missed(runs) => news.runs.extend_from_slice(runs),
+                Write::Outcomes(outcomes) => news.outcomes.extend_from_slice(outcomes),
+                _ => return None,
+            }
+        }
+        let mut seen = BTreeSet::new();
+        let is_new = |&(epoch, _): &(Epoch, Outcome)| {
+            seen.insert(epoch)
+                && !self.epochs.contains(&epoch)
+                && self.archive.newest_gap(epoch..=epoch).is_some()
+        };
+        if news.runs.len().max(news.outcomes.len()) > MOST_JOURNALED_AT_ONCE {
+            return None;
+        }
+        // Several sources may give the same proof, and what is served is durable already.
+        let missed = Some(Outcome::Missed);
+        news.outcomes.retain(|it| Some(it.1) != missed || self.archive.outcome(it.0) != missed);
+        news.outcomes.iter().all(is_new).then_some(news)
+    }
+
+    fn journal(&mut self, Journaled { runs, outcomes }: &Journaled) {
+        let proofs = runs.iter().map(|(run, proof)| {
+            (format!("{PROOF_PREFIX}{}-{}", run.start(), run.end()), encode(&(run, &proof[..])))
+        });
+        let values = outcomes.iter().map(|&(epoch, outcome)| match outcome {
+            Outcome::Missed => (format!("{MISS_PREFIX}{epoch}"), encode(&epoch)),
+            Outcome::Signed { level_mm, signature } => {
+                let reading: SavedReading = (epoch, level_mm, signature);
+                (format!("{READING_PREFIX}{epoch}"), encode(&reading))
+            }
+        });
+        for (label, value) in proofs.chain(values).map(|(label, value)| (Label(label), value)) {
+            self.store.state.put(&label, &value);
+            self.labels.push(label);
+        }
+        self.epochs.extend(outcomes.iter().map(|it| it.0));
+    }
+
+    fn sync_and_serve(&mut self, Journaled { runs, outcomes }: Journaled) -> Result<()> {
         self.store.sync()?;
-        if !readings.is_empty() {
-            self.archive.record_unsynced(readings).context(CANNOT_RECORD)?;
+        if !runs.is_empty() || !outcomes.is_empty() {
+            self.archive.record_unsynced(runs, &outcomes).context(CANNOT_RECORD)?;
         }
         Ok(())
     }
@@ -138,24 +201,24 @@ impl Disk {
                 Write::Put(..) | Write::Erase(_) | Write::SyncMark => {}
             }
         }
-        self.archive.record_missed(missed).context(CANNOT_RECORD)?;
-        if !outcomes.is_empty() {
-            self.archive.record(&outcomes).context(CANNOT_RECORD)?;
-        }
+        self.archive.record_proven(missed, &outcomes).context(CANNOT_RECORD)?;
         self.archive.record_pages(&pages).context(CANNOT_RECORD)
     }
 
     fn sync_archive(&mut self) -> Result<()> {
-        self.archive.sync_outcomes(&self.journaled).context(CANNOT_RECORD)?;
-        self.journaled.drain(..).try_for_each(|epoch| self.store.erase(&label_of(epoch)))
+        let epochs = Vec::from_iter(std::mem::take(&mut self.epochs));
+        self.archive.sync_outcomes(&epochs).context(CANNOT_RECORD)?;
+        self.labels.drain(..).try_for_each(|label| self.store.erase(&label))
     }
 
+    /// A crowded server would take minutes to sync every reach's own files, so it leaves that to the shared log.
     pub fn close(mut self) -> Result<()> {
+        if self.archive.is_crowded() {
+            // Its reports are spare copies, which stop nothing.
+            self.archive.save_reports().ok();
+            return self.archive.write_outcomes().context(CANNOT_RECORD);
+        }
         self.sync_archive()?;
         self.store.close()
     }
-}
-
-fn label_of(epoch: Epoch) -> Label {
-    Label(format!("{READING_PREFIX}{epoch}"))
 }

@@ -6,7 +6,7 @@
 //!
 //! It is overwritten in place, within one sector. A copy that is damaged counts as none. A station that
 //! cannot write it goes on, since its data directory holds the mark too, and tries again at each save.
-//! A witness must not vote then: if it lost its data, the stale copy would pass for its newest.
+//! A witness's file only says where its mark is, as [`super::copies`] explains.
 
 use std::fs::{self, File, OpenOptions};
 use std::io;

@@ -3,13 +3,16 @@
 //! Whatever is read back has passed a checksum. What fails it is reported and treated as missing,
 //! which the protocol must survive anyway, since an operator may empty the directory.
 
+mod copies;
 mod disk;
 mod journal;
 mod mark;
 mod parts;
+mod recorder;
 mod secrets;
-mod spare_locks;
+mod shared;
 mod spares;
+mod state;
 #[cfg(test)]
 mod tests;
 
@@ -23,27 +26,33 @@ use anyhow::{Context, Result, bail, ensure};
 use basin_protocol::log::PART_PREFIX;
 use basin_protocol::machine::Label;
 use basin_protocol::restart::mark::blank;
+use basin_reading::ReachId;
 use basin_reading::warning::Warning;
+use copies::Copies;
+pub(crate) use copies::MarkReader;
 pub use disk::{Disk, Write};
-use journal::Journal;
 pub(crate) use mark::MarkFile;
 use parts::Parts;
+pub use recorder::Recorder;
 use secrets::Secrets;
+pub use shared::SharedLog;
 pub(crate) use spares::spare_head;
 use spares::{Spares, brings_back_shares};
+use state::State;
 use zeroize::Zeroizing;
-
-use crate::files;
 
 pub type Saved = BTreeMap<Label, Zeroizing<Vec<u8>>>;
 
 /// After an error the store must not be used again: nobody knows what reached the disk.
 pub struct Store {
     dir: PathBuf,
-    journal: Journal,
+    state: State,
     secrets: Secrets,
     parts: Parts,
+    /// A station's.
     mark: Option<MarkFile>,
+    /// A witness's mark and locks.
+    copies: Option<Copies>,
     must_sync_mark: bool,
     /// Only a witness has them.
     spares: Option<Spares>,
@@ -52,22 +61,30 @@ pub struct Store {
 impl Store {
     /// Makes `dir` if need be, and returns all that it holds.
     pub fn open(dir: &Path) -> Result<(Self, Saved)> {
+        Self::open_with(dir, None)
+    }
+
+    /// Likewise for a reach that shares its syncs with all others that use this log.
+    pub fn open_sharing(dir: &Path, log: &SharedLog, reach: ReachId) -> Result<(Self, Saved)> {
+        Self::open_with(dir, Some((log, reach)))
+    }
+
+    fn open_with(dir: &Path, shared: Option<(&SharedLog, ReachId)>) -> Result<(Self, Saved)> {
         let open = || {
             DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
-            files::sync_parent(dir)?;
-            let journal = Journal::open(dir)?;
+            let (state, values) = State::open(dir, shared)?;
             let (secrets, mut saved) = Secrets::open(dir)?;
             let (parts, more) = Parts::open(dir.join(parts::FILE_NAME))?;
             saved.extend(more);
-            let values = journal.values().iter();
-            saved.extend(values.map(|(label, value)| (label.clone(), value.clone().into())));
+            saved.extend(values.into_iter().map(|(label, value)| (label, value.into())));
             anyhow::Ok((
                 Self {
                     dir: dir.into(),
-                    journal,
+                    state,
                     secrets,
                     parts,
                     mark: None,
+                    copies: None,
                     must_sync_mark: false,
                     spares: None,
                 },
@@ -77,25 +94,38 @@ impl Store {
         open().with_context(|| format!("cannot open the saved state in {}", dir.display()))
     }
 
-    /// From now on it keeps a copy of the mark in this file. Returns the copy that is there.
+    /// From now on it keeps a copy of a station's mark in this file. Returns the copy that is there.
     pub fn pin_mark(&mut self, path: &Path) -> Option<Vec<u8>> {
         let (file, held) = MarkFile::open(path);
         self.mark = Some(file);
         held
     }
 
-    /// From now on it keeps a witness's [`Spares`] beside this pin. What they hold is saved again.
-    ///
-    /// If the mark is lost too, the disk must go on looking empty, and the locks prove nothing. The parts
-    /// may be the last, so they stay, and the machine is given them. With them it gets a blank mark that
-    /// has no copy, or it would take the disk for one of a format that kept no marks.
-    pub fn pin_spares(
+    /// From now on it keeps a witness's mark and locks in this log, and its [`Spares`] beside this pin.
+    /// What they hold is saved again. Returns the copy of the mark.
+    pub fn pin_copies(
         &mut self,
+        (log, reach): (&SharedLog, ReachId),
         pin_path: &Path,
         saved: &mut Saved,
-        has_its_mark: bool,
-    ) -> Result<()> {
-        let (mut spares, held) = Spares::open(pin_path)?;
+    ) -> Result<Option<Vec<u8>>> {
+        let (copies, mark, locks) = Copies::open(log, reach, pin_path)?;
+        self.copies = Some(copies);
+        self.take_spares(pin_path, saved, mark.is_some().then_some(locks)).map(|()| mark)
+    }
+
+    /// For a witness that will only erase.
+    pub fn pin_spares(&mut self, pin_path: &Path, saved: &mut Saved) -> Result<()> {
+        self.take_spares(pin_path, saved, None)
+    }
+
+    /// If the mark is lost too, the disk must go on looking empty, and there are no `locks`. The parts
+    /// may be the last, so they stay, and the machine is given them. With them it gets a blank mark that
+    /// has no copy, or it would take the disk for one of a format that kept no marks.
+    fn take_spares(&mut self, pin: &Path, saved: &mut Saved, locks: Option<Saved>) -> Result<()> {
+        let (mut spares, mut held) = Spares::open(pin)?;
+        let has_its_mark = locks.is_some();
+        held.extend(locks.unwrap_or_default());
         for (label, value) in held {
             match saved.entry(label) {
                 Entry::Vacant(entry) if has_its_mark => {
@@ -110,29 +140,26 @@ impl Store {
                 Entry::Occupied(_) => {}
             }
         }
-        saved.iter().for_each(|(label, value)| spares.put(label, value));
+        for (label, value) in saved.iter() {
+            spares.put(label, value);
+            self.copies.iter_mut().for_each(|it| it.put_if_a_lock(label, value));
+        }
         self.spares = Some(spares);
         self.sync()
     }
 
     fn write_copies(&mut self) -> Result<()> {
-        let (must_sync, mark) = (std::mem::take(&mut self.must_sync_mark), &mut self.mark);
-        let mut copy_mark = || {
-            let mark = mark.as_mut()?;
-            mark.write();
-            must_sync.then(|| mark.sync()).and(mark.warning.clone())
-        };
-        let failure = match &mut self.spares {
-            Some(spares) => spares.sync(copy_mark)?,
-            None => copy_mark(),
-        };
-        failure.map_or(Ok(()), |why| bail!(why))
+        let must_sync = std::mem::take(&mut self.must_sync_mark);
+        self.spares.as_mut().map(Spares::sync).transpose()?;
+        self.copies.as_mut().map(|it| it.sync(must_sync)).transpose()?;
+        let Some(mark) = &mut self.mark else { return Ok(()) };
+        mark.write();
+        must_sync.then(|| mark.sync()).and(mark.warning.clone()).map_or(Ok(()), |why| bail!(why))
     }
 
     /// For the operator, while a copy that the node can do without cannot be written.
     pub fn warning(&self) -> Option<Warning> {
-        let of_locks = || self.spares.as_ref()?.locks.warning.clone();
-        self.mark.as_ref().and_then(|it| it.warning.clone()).or_else(of_locks)
+        self.mark.as_ref()?.warning.clone()
     }
 
     /// The next [`Store::sync`] makes the copy of the mark outlast a power cut too, or fails.
@@ -157,7 +184,8 @@ impl Store {
                 if let Some(mark) = self.mark.as_mut().filter(|_| label.0 == Label::MARK) {
                     mark.unwritten = Some(value.into());
                 }
-                self.journal.put(label, value);
+                self.state.put(label, value);
+                self.copies.iter_mut().for_each(|it| it.put(label, value));
             }
             self.spares.iter_mut().for_each(|it| it.put(label, value));
             anyhow::Ok(())
@@ -176,7 +204,8 @@ impl Store {
                 self.sync()?;
                 self.secrets.erase(label)?;
             } else {
-                self.journal.erase(label);
+                self.state.erase(label);
+                self.copies.iter_mut().for_each(|it| it.erase(label));
             }
             self.spares.iter_mut().for_each(|it| it.erase(label));
             anyhow::Ok(())
@@ -186,7 +215,7 @@ impl Store {
 
     /// A part needs no other value, but its wipe needs the erasure that is in the journal.
     pub fn sync(&mut self) -> Result<()> {
-        let written = self.parts.write().and_then(|()| self.journal.sync());
+        let written = self.parts.write().map_err(Into::into).and_then(|()| self.state.sync());
         written.with_context(|| self.cannot_write())?;
         self.write_copies()?;
         self.parts.wipe().with_context(|| self.cannot_write())
@@ -196,10 +225,11 @@ impl Store {
         format!("cannot write to {}", self.dir.display())
     }
 
-    /// Writes the erasures that were waiting for a sync to share.
+    /// Writes the erasures that were waiting for a sync to share, and leaves nothing in a shared log alone.
     pub fn close(mut self) -> Result<()> {
+        self.must_sync_mark = self.copies.is_some();
         self.sync()?;
-        self.journal.commit().with_context(|| self.cannot_write())
+        self.state.close().with_context(|| self.cannot_write())
     }
 }
 

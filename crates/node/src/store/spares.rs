@@ -1,11 +1,10 @@
-//! A witness's spare copies, which lie beside its identity, and so outlast its data directory (C5, K5).
+//! A witness's spare copies, which lie beside its identity, and so outlast its data directory (K5).
 //!
-//! They hold what the reach may have nowhere else: the witness's newest locks, its parts of the stations'
+//! They hold what the reach may have nowhere else: the witness's parts of the stations'
 //! shares, and the dealings, in which alone an absent station has its new share. The log's head and
 //! entries come too, since a witness keeps only the dealings that those name.
 
 use std::path::Path;
-use std::{io, thread};
 
 use anyhow::{Context, Result};
 use basin_protocol::log::{PART_PREFIX, POST_PREFIX, Post};
@@ -14,27 +13,22 @@ use basin_protocol::statement::{decode, encode, load};
 
 use super::Saved;
 use super::parts::{self, Parts};
-use super::spare_locks::SpareLocks;
 use crate::keys;
 
 pub struct Spares {
-    pub locks: SpareLocks,
     parts: Parts,
 }
 
 impl Spares {
     /// Also returns all that they hold.
     pub fn open(pin_path: &Path) -> Result<(Self, Saved)> {
-        let (locks, held) = SpareLocks::open(&keys::locks_path(pin_path));
         let path = keys::parts_path(pin_path);
-        let (parts, mut saved) =
+        let (parts, saved) =
             Parts::open(path.clone()).with_context(|| format!("cannot use {}", path.display()))?;
-        saved.extend(held.into_iter().map(|(label, value)| (Label(label), value.into())));
-        Ok((Self { locks, parts }, saved))
+        Ok((Self { parts }, saved))
     }
 
     pub fn put(&mut self, label: &Label, value: &[u8]) {
-        self.locks.put(label, value);
         // A post's label is its hash, so one that is held has this value.
         if !self.parts.has(label) && brings_back_shares(label, value) {
             self.parts.put(label, value);
@@ -42,22 +36,13 @@ impl Spares {
     }
 
     pub fn erase(&mut self, label: &Label) {
-        self.locks.erase(label);
         self.parts.erase(label);
     }
 
-    /// Makes every change durable. A vote waits for new locks, so their sync runs beside `other_work`.
-    pub fn sync<T>(&mut self, other_work: impl FnOnce() -> T) -> Result<T> {
-        let Self { locks, parts } = self;
-        // The locks go first, so that the mark names none that their copy lacks.
-        let file = locks.write();
-        let (done, written) = thread::scope(|scope| {
-            if let Some(file) = file {
-                thread::Builder::new().spawn_scoped(scope, move || locks.sync(file))?;
-            }
-            io::Result::Ok((other_work(), parts.write().and_then(|()| parts.wipe())))
-        })?;
-        written.map(|()| done).with_context(|| format!("cannot write {}", parts.path.display()))
+    /// Makes every change durable.
+    pub fn sync(&mut self) -> Result<()> {
+        let written = self.parts.write().and_then(|()| self.parts.wipe());
+        written.with_context(|| format!("cannot write {}", self.parts.path.display()))
     }
 }
 

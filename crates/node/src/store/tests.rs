@@ -1,9 +1,12 @@
+mod sharing;
+
 use std::fs::{self, File};
 use std::io::Read;
 use std::ops::Range;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 
-use super::journal::{FILE_BYTES, FILE_NAMES};
+use super::journal::FILE_BYTES;
+use super::state::FILE_NAMES;
 use super::*;
 
 fn label(name: &str) -> Label {
@@ -219,29 +222,21 @@ fn c5_a_sync_takes_in_the_copy_of_the_mark_when_the_machine_has_asked_for_that()
     assert_eq!(is_tried, [false, true]);
 }
 
+/// The first that it opens gives it a mark, which is lost from then on unless it `has_its_mark`.
 fn open_witness(home: &Path, data: &str, has_its_mark: bool) -> (Store, Saved) {
     let (mut store, mut saved) = Store::open(&home.join(data)).unwrap();
-    fs::create_dir_all(home.join("keys")).unwrap();
-    store.pin_spares(&home.join("keys/identity.r01.pem"), &mut saved, has_its_mark).unwrap();
-    (store, saved)
-}
-
-#[test]
-fn c5_spare_locks_are_synced_and_a_failure_is_told() {
-    // The first refuses the write, and the second the sync.
-    for device in ["/dev/full", "/dev/null"] {
-        let dir = tempfile::tempdir().unwrap();
-        let (mut store, _) = open_witness(dir.path(), "data", true);
-        let path = dir.path().join("keys/identity.r01.locks");
-        std::os::unix::fs::symlink(device, &path).unwrap();
-        let warnings = ["lock-epochs-a", "lock-epochs-b"].map(|name| {
-            store.put(&label(name), b"lock").unwrap();
-            store.sync().unwrap();
-            fs::remove_file(&path).unwrap();
-            store.warning().map(|it| it.to_string().contains("identity.r01.locks"))
-        });
-        assert_eq!(warnings, [Some(true), None]);
+    let (keys, mark) = (home.join("keys"), home.join("keys/identity.r01.mark"));
+    if fs::create_dir(&keys).is_ok() {
+        let (mut file, _) = MarkFile::open(&mark);
+        file.unwritten = Some(blank());
+        file.write();
     }
+    if !has_its_mark {
+        fs::remove_file(mark).ok();
+    }
+    let log = SharedLog::beside(&keys.join("identity.key"));
+    store.pin_copies((&log, ReachId(1)), &keys.join("identity.r01.pem"), &mut saved).unwrap();
+    (store, saved)
 }
 
 #[test]

@@ -92,6 +92,35 @@ fn d3_a_power_cut_leaves_every_reading_that_was_served() {
 }
 
 #[test]
+fn d3_a_crowded_server_serves_outcomes_and_proofs_from_memory_and_a_kill_loses_none() {
+    let dir = tempfile::tempdir().unwrap();
+    let on_disk = || {
+        let archive = dir.path().join("archive");
+        let batches = basin_archive::snapshot::outcomes_on_disk(&archive, ReachId(1)).unwrap();
+        batches.map(|it| it.unwrap().len()).sum::<usize>()
+    };
+    let is_served = |archive: &Archive| {
+        archive.outcomes(5..=7) == [Some(signed(7)), Some(Outcome::Missed), Some(signed(7))]
+            && archive.missed_proofs(6..=6) == ["proof"]
+    };
+    let mut disk = open(dir.path()).0;
+    disk.archive.share_the_disk_among(1000);
+    let (proof, miss) = (vec![(6..=6, "proof".into())], vec![(6, Outcome::Missed)]);
+    disk.commit(&[reading(5), Write::Missed(proof), Write::Outcomes(miss)]).unwrap();
+    (7..60).for_each(|epoch| disk.commit(&[reading(epoch)]).unwrap());
+    assert!(is_served(&disk.archive) && on_disk() == 0 && disk.archive.damaged_records() == 0);
+
+    let (mut disk, saved) = open(dir.path());
+    assert!(is_served(&disk.archive) && saved.is_empty());
+    disk.archive.share_the_disk_among(1000);
+    (60..70).for_each(|epoch| disk.commit(&[reading(epoch)]).unwrap());
+    // Reach 1 has its turn in epoch 65.
+    assert_eq!(on_disk(), 61);
+    fs::remove_dir_all(dir.path().join("state")).unwrap();
+    assert!(is_served(&open(dir.path()).0.archive));
+}
+
+#[test]
 fn a_stalled_disk_holds_up_no_thread_however_much_waits_for_it() {
     let dir = tempfile::tempdir().unwrap();
     let pipe = dir.path().join("pin.rosters");
