@@ -49,6 +49,8 @@ pub struct Choosing {
     doubted: Seats,
     pub bill: Bill,
     turns: Turns,
+    /// A4: the relays that it keeps back, each with the monotonic time of its bid. `None` once it keeps none.
+    unrelayed: Option<Vec<(u64, Bid, Signatures, ValidLevel)>>,
     /// An earlier permit is unsigned, so it may prevote no level yet (C6).
     pub is_barred: bool,
     outbox: Vec<(Seat, Step)>,
@@ -71,6 +73,7 @@ impl Choosing {
             doubted: Seats::default(),
             bill: Bill::default(),
             turns: Turns::new(instance),
+            unrelayed: Some(Vec::new()),
             is_barred: false,
             outbox: Vec::new(),
             wake_at_ms: None,
@@ -131,9 +134,13 @@ impl Choosing {
         if at.may_sign && self.owes_a_first_bid() && (has_every_view || self.lacks_a_level) {
             self.bid_first(at);
         }
+        if !self.turns.are_alike(self.seat) {
+            self.relay_all(at);
+        }
         self.read_the_meters(at);
         let next_turn_ms = self.next_end().map(|(end_ms, _)| at.now.unix_ms_at(end_ms));
-        let to_sign = [self.closes_at_ms(at), self.bids_at_ms(at), next_turn_ms];
+        let to_sign =
+            [self.closes_at_ms(at), self.bids_at_ms(at), next_turn_ms, self.relays_at_ms(at)];
         let to_sign = to_sign.into_iter().flatten().filter(|_| at.may_sign);
         self.wake_at_ms = to_sign.chain(self.gathering.passes_on_at_ms()).min();
         std::mem::take(&mut self.outbox)
@@ -155,6 +162,9 @@ impl Choosing {
             }
             if is_due(self.bids_at_ms(at)) {
                 self.bid_first(at);
+            }
+            if is_due(self.relays_at_ms(at)) {
+                self.relay_all(at);
             }
             self.end_turns(at.now);
         }
@@ -342,20 +352,38 @@ impl Choosing {
         });
     }
 
+    /// Where links between witnesses are cut, even equal bids may need their relays.
+    fn relays_at_ms(&self, at: Context) -> Option<u64> {
+        let (came_ms, ..) = self.unrelayed.as_ref()?.first()?;
+        Some(at.now.unix_ms_at(*came_ms) + self.instance().hops_ms(4))
+    }
+
+    fn relay_all(&mut self, at: Context) {
+        let unrelayed = self.unrelayed.take().into_iter().flatten().filter(|_| at.may_sign);
+        unrelayed
+            .for_each(|(_, bid, signatures, level)| self.sign_and_send(bid, signatures, &level));
+    }
+
     /// A4: accepts and relays a valid bid that is new and in time.
     fn on_bid(&mut self, at: Context, signed: SignedBid) -> Result<(), Offence> {
         let SignedBid { bid, signatures, views, reports } = signed;
         let Instance { epoch, roster } = self.instance();
         require(bid.epoch == *epoch && signatures.0.contains_key(&bid.author), Offence::Malformed)?;
         if !self.turns.would_accept(at.now.monotonic_ms, &bid, signatures.0.len()) {
+            // It may be too late here, and still have started another witness's timer.
+            if self.turns.choice().is_some_and(|it| it.level_mm != bid.level_mm) {
+                self.relay_all(at);
+            }
             return Ok(());
         }
         let Some(reports) = reports.resolve(self.gathering.reports())? else { return Ok(()) };
         signatures.check(&bid, roster.scope, &roster.witnesses, 1)?;
         let level = ValidLevel { level_mm: bid.level_mm, views, reports };
         self.check(at.now, &level)?;
-        if at.may_sign {
-            self.sign_and_send(bid, signatures, &level);
+        match &mut self.unrelayed {
+            _ if !at.may_sign => {}
+            Some(kept) => kept.push((at.now.monotonic_ms, bid, signatures, level.clone())),
+            None => self.sign_and_send(bid, signatures, &level),
         }
         self.turns.accept(at.now.monotonic_ms, &bid, level);
         Ok(())

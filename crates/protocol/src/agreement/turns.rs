@@ -9,6 +9,10 @@
 //!
 //! **Why slow ones do not split.** If none lies, a level that a quorum has bid is the median of any
 //! quorum's bids. So no other can be chosen later, on any network.
+//!
+//! **Why equal first bids need no relays.** A witness that keeps them back has either no timer yet, or has
+//! chosen. Any other witness whose timer starts relays a differing bid, or the same quorum. A differing bid
+//! releases all relays within Δ/2, so they still come within Δ on that timer, with two signatures.
 
 use std::collections::BTreeMap;
 
@@ -75,6 +79,15 @@ impl Turns {
     pub fn is_split(&self) -> bool {
         let mut bids = self.turns.get(&1).into_iter().flat_map(|it| it.bids.values().flatten());
         bids.next().is_some_and(|first| bids.any(|it| it.level_mm != first.level_mm))
+    }
+
+    /// Whether this witness may keep its relays back: all bids are first ones of one level, and its own
+    /// is among any quorum of them.
+    pub fn are_alike(&self, own: Seat) -> bool {
+        let is_plain = |(number, it): (&u8, &Turn)| {
+            *number == 1 && (it.began_ms.is_none() || it.bids.contains_key(&own))
+        };
+        self.turns.iter().all(is_plain) && !self.is_split()
     }
 
     pub fn has_begun(&self, turn: u8) -> bool {

@@ -126,3 +126,20 @@ fn a3_after_the_last_call_the_wait_for_the_last_view_counts_from_the_closing() {
     (1..3).for_each(|seat| rig.receive(seat, view(seat, reports(0..5))).unwrap());
     assert_eq!(rig.run_to(last_call_ms + DELTA_MS).own_bid(1), Some((last_call_ms + HOP_MS, 120)));
 }
+
+#[test]
+fn a4_equal_bids_are_relayed_only_once_another_level_turns_up_or_after_two_deltas() {
+    let relayed_ms = |other_ms: Option<u64>| {
+        let mut rig = Rig::awaiting(0..0);
+        (1..4).for_each(|seat| rig.receive(seat, view(seat, reports(0..8))).unwrap());
+        let (_, level_mm) = rig.own_bid(1).unwrap();
+        (1..3).for_each(|seat| rig.offer(bid(1, level_mm, &[seat])).unwrap());
+        if let Some(at_ms) = other_ms {
+            rig.run_to(at_ms).offer(bid(1, 135, &[3])).unwrap();
+        }
+        rig.run_to(1000).bids().find(|(.., it)| it.bid.author == 1).map(|(at_ms, ..)| at_ms)
+    };
+    // The last of these is too late to be accepted.
+    let others_ms = [None, Some(10), Some(DELTA_MS + 1)];
+    assert_eq!(others_ms.map(relayed_ms), [2 * DELTA_MS, 10, DELTA_MS + 1].map(Some));
+}
