@@ -103,7 +103,7 @@ impl<V: Value> Poll<V> {
     /// Returns whether the vote is new, and was still needed.
     pub fn count(
         &mut self,
-        from: &NodeKey,
+        (from, me): (&NodeKey, &NodeKey),
         vote: Vote,
         signature: Signature,
     ) -> Result<bool, Offence> {
@@ -117,7 +117,9 @@ impl<V: Value> Poll<V> {
         if cast >= 2 * MAX_MOTIONS {
             return Ok(false);
         }
-        vote.check(self.roster.vote_scope(), from, &signature)?;
+        if from != me {
+            vote.check(self.roster.vote_scope(), from, &signature)?;
+        }
         self.votes.entry(vote).or_default().0.insert(seat, signature);
         Ok(true)
     }
