@@ -61,7 +61,8 @@ fn c1_nothing_is_voted_on_for_an_epoch_before_the_first() {
         world.run_to_ms(world.charter.schedule.tick_ms(epoch));
         for (station, witness) in (0..5).flat_map(|station| (5..9).map(move |it| (station, it))) {
             let (_, report) = world.forge_report(station, epoch, 1);
-            let message = ToWitness::Report { epoch, report, offers: Vec::new() };
+            let message =
+                ToWitness::Report { epoch, report, offers: Vec::new(), promised_ms: None };
             world.inject(station, witness, Message::ToWitness(message).encode());
         }
         world.run_to_ms(world.charter.schedule.deadline_ms(epoch));

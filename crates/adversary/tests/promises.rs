@@ -210,7 +210,12 @@ fn permit_then_restart_after(loss: Loss) {
     world.run_for_ms(200);
     for station in 0..3 {
         let (_, report) = world.forge_report(station, epoch, level_mm);
-        let message = Message::ToWitness(ToWitness::Report { epoch, report, offers: Vec::new() });
+        let message = Message::ToWitness(ToWitness::Report {
+            epoch,
+            report,
+            offers: Vec::new(),
+            promised_ms: None,
+        });
         witnesses.iter().for_each(|&witness| world.inject(station, witness, message.encode()));
     }
     world.run_for_ms(1800);

@@ -37,7 +37,7 @@ fn prevoted(message: Message) -> Option<(u64, Digest)> {
 fn talk_into(world: &mut World, witness: NodeId, epoch: u64, level_mm: i32) {
     let reports = Vec::from_iter((0..5).map(|id| world.forge_report(id, epoch, level_mm)));
     for &(seat, report) in &reports {
-        let report = ToWitness::Report { epoch, report, offers: Vec::new() };
+        let report = ToWitness::Report { epoch, report, offers: Vec::new(), promised_ms: None };
         world.inject(seat.into(), witness, Message::ToWitness(report).encode());
     }
     let (scope, authors) = (world.roster().scope, (0..5).collect());

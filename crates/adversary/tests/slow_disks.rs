@@ -21,6 +21,9 @@ fn d1_only_votes_and_reports_wait_for_a_disk() {
         let (kind, needed) = match message {
             Message::ToWitness(ToWitness::Report { .. }) => ("report", Some("reported-")),
             Message::ToWitness(ToWitness::Choosing { .. }) => ("bid", None),
+            Message::ToWitness(ToWitness::Echo(_)) if letter.lane == basin_protocol::Lane::Once => {
+                ("echo that begins no wait", Some("permit-"))
+            }
             Message::ToWitness(ToWitness::Echo(_)) => ("echo", None),
             Message::ToWitness(ToWitness::Epochs(consensus::Message::Precommit(..))) => {
                 ("precommit", Some("lock-epochs-"))
@@ -42,7 +45,10 @@ fn d1_only_votes_and_reports_wait_for_a_disk() {
         Some(kind)
     });
     world.run_epochs(3);
-    assert_eq!(BTreeSet::from_iter(sent.take()).len(), 6);
+    // No permit is unanimous now, so the stations must wait.
+    world.crash(7);
+    world.run_epochs(1);
+    assert_eq!(BTreeSet::from_iter(sent.take()).len(), 7);
 }
 
 /// The epoch and the level of each different report that the station makes meanwhile.

@@ -21,7 +21,11 @@ pub enum Needs {
 impl Needs {
     pub fn of(bytes: &[u8], lane: Lane) -> Self {
         let message = lane.is_urgent().then(|| Message::decode(bytes).ok()).flatten();
-        message.as_ref().map_or(Self::All, Self::of_message)
+        match message {
+            // This echo begins no wait, and can as well leave in the share's packet (A6).
+            Some(Message::ToWitness(ToWitness::Echo(_))) if lane == Lane::Once => Self::All,
+            message => message.as_ref().map_or(Self::All, Self::of_message),
+        }
     }
 
     pub fn includes(self, Label(label): &Label) -> bool {
@@ -59,12 +63,11 @@ impl Needs {
         match message {
             // A record or a permit may carry the witness's own precommit, which needs its lock (C2).
             ToStation::Conflict(Conflict::Paged(_)) => Self::Only("lock-log-"),
-            ToStation::Signing { call: Call { topic: Topic::Reading(_), .. }, .. } => {
-                Self::Only("lock-epochs-")
-            }
+            ToStation::Signing { call: Call { topic: Topic::Reading(_), .. }, .. }
+            | ToStation::Proposal(_, Some(_)) => Self::Only("lock-epochs-"),
             // These prove themselves, and commit the witness to nothing (A7, A8).
             ToStation::Begun { .. }
-            | ToStation::Proposal(_)
+            | ToStation::Proposal(_, None)
             | ToStation::AskPrevotes(_)
             | ToStation::Conflict(_)
             | ToStation::Leftovers { .. } => Self::Nothing,
@@ -82,6 +85,7 @@ impl Needs {
             | ToWitness::Waited(_)
             | ToWitness::Choosing { .. }
             | ToWitness::Echo(_)
+            | ToWitness::AskProposal(_)
             | ToWitness::Rivals(_) => Self::Nothing,
             _ => Self::All,
         }

@@ -5,6 +5,9 @@
 //! permit from the start, which the liars show to anybody at any time. Each level needs the share of one
 //! timely honest station, and station `n` is asked for level `n`. A unit of time is Δ/2. A message takes
 //! one unit at most, and may overtake any other.
+//!
+//! A station that holds a unanimous permit signs without an echo to that witness. Both stations have
+//! promised to speak up by a set time unless they hold one, which matters only where the witness dies.
 #![cfg(test)]
 
 use std::collections::BTreeSet;
@@ -24,6 +27,8 @@ enum Condition {
     NoPrecommitUnderAPage,
     ProposalSavedWithThePrecommit,
     ProposalShownToAll,
+    AskingAsPromised,
+    PromiseThatIsEarlyEnough,
 }
 use Condition::*;
 
@@ -56,6 +61,7 @@ const SCENES: [Scene; 8] =
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Message {
     Echo { with_prevotes: bool },
+    AskProposal,
     AskPrevotes,
     Rival,
     Paged,
@@ -84,6 +90,9 @@ struct Witness {
     /// The time until it sends the level that it has precommitted to every station (A8).
     joins_in: Option<u8>,
     dies_in: Option<u8>,
+    /// It leaves out the stations that have not spoken, since their promise was early enough.
+    trusts_promises: bool,
+    has_asked: [bool; 2],
     knows_the_roster: bool,
     is_paged: bool,
 }
@@ -93,6 +102,8 @@ struct State {
     stations: [Station; 2],
     witness: Witness,
     is_past: bool,
+    /// The time until the stations speak up.
+    promised_in: Option<u8>,
     /// Each with its station, and whether it must arrive before more time passes.
     mail: BTreeSet<(Message, usize, bool)>,
 }
@@ -111,7 +122,13 @@ impl State {
     fn deliver(&mut self, message: Message, at: usize) {
         let (station, witness) = (self.stations[at], self.witness);
         match message {
-            Message::Echo { .. } if witness.dies_in == Some(0) => {}
+            Message::Echo { .. } | Message::AskProposal if witness.dies_in == Some(0) => {}
+            Message::AskProposal => {
+                self.witness.has_asked[at] = true;
+                if witness.precommitted == Some(1 - at) && witness.joins_in.is_none() {
+                    self.send(Message::Rival, at);
+                }
+            }
             Message::Echo { .. } if witness.is_paged => self.send(Message::Paged, at),
             Message::Echo { with_prevotes } => {
                 if witness.holds[1 - at] {
@@ -143,16 +160,23 @@ impl State {
         }
     }
 
-    fn pass_time(&mut self) {
+    fn pass_time(&mut self, model: Model) {
         self.mail = self.mail.iter().map(|&(message, at, _)| (message, at, true)).collect();
         let sooner = |it: Option<u8>| it.map(|it| it.saturating_sub(1));
         for it in &mut self.stations {
             it.wait = sooner(it.wait);
             it.roster_known_for = it.roster_known_for.map(|it| DELTA.min(it + 1));
         }
+        self.promised_in = sooner(self.promised_in);
+        if self.promised_in.take_if(|it| *it == 0).is_some() && model.has(AskingAsPromised) {
+            let silent = (0..2).filter(|at| self.stations[*at].wait.is_none());
+            Vec::from_iter(silent).into_iter().for_each(|at| self.send(Message::AskProposal, at));
+        }
         let it = &mut self.witness;
         (it.joins_in, it.dies_in) = (sooner(it.joins_in), sooner(it.dies_in));
-        if let (Some(_), Some(level)) = (it.joins_in.take_if(|it| *it == 0), it.precommitted) {
+        if let (Some(_), Some(level)) = (it.joins_in.take_if(|it| *it == 0), it.precommitted)
+            && (!it.trusts_promises || it.has_asked[1 - level])
+        {
             self.send(Message::Rival, 1 - level);
         }
     }
@@ -206,7 +230,8 @@ impl Model {
         if it.wait.is_none() && (at == 1 || it.roster_known_for == Some(DELTA)) {
             [false, true].into_iter().for_each(|prevotes| next(&|it| it.echo(at, prevotes)));
         }
-        let may_sign = it.wait.is_some_and(|it| it == 0 || self.is_unanimous(state, at));
+        let knows_the_roster = at == 1 || it.roster_known_for.is_some();
+        let may_sign = it.wait == Some(0) || (knows_the_roster && self.is_unanimous(state, at));
         if may_sign && !it.is_warned {
             next(&|it| {
                 it.stations[at].has_signed = true;
@@ -235,7 +260,9 @@ impl Model {
         // It needs no prevote of its own, so this is also a witness that has shed the epoch.
         if it.precommitted.is_none() && !(it.holds[1 - level] && self.has(NoPrecommitBesideARival))
         {
-            next(&|State { witness: it, .. }| {
+            next(&|State { witness: it, promised_in, .. }| {
+                it.trusts_promises = promised_in.is_none_or(|it| it + 1 < 3 * DELTA)
+                    || !self.has(PromiseThatIsEarlyEnough);
                 (it.precommitted, it.holds[level]) = (Some(level), true);
                 it.has_saved[level] |= self.has(ProposalSavedWithThePrecommit);
                 it.joins_in = self.has(ProposalShownToAll).then_some(3 * DELTA);
@@ -270,7 +297,12 @@ impl Model {
             first.witness.knows_the_roster = true;
             first.stations.iter_mut().for_each(|it| it.roster_known_for = Some(DELTA));
         }
-        let (mut seen, mut queue) = (BTreeSet::from([first.clone()]), vec![first]);
+        // In the other scenes nobody speaks up, and so the witness shows its level to nobody.
+        let promises =
+            if self.scene == Death { vec![Some(1), Some(4 * DELTA)] } else { vec![None] };
+        let with = |promised_in| State { promised_in, ..first.clone() };
+        let mut queue = Vec::from_iter(promises.into_iter().map(with));
+        let mut seen = BTreeSet::from_iter(queue.clone());
         while let Some(state) = queue.pop() {
             let next = &mut |change: Move| {
                 let mut new = state.clone();
@@ -289,7 +321,7 @@ impl Model {
                 });
             }
             if state.mail.iter().all(|(.., is_due)| !is_due) {
-                next(&State::pass_time);
+                next(&|it| it.pass_time(self));
             }
         }
         seen
@@ -310,8 +342,8 @@ fn a6_a_unanimous_permit_needs_no_wait_and_gets_no_second_level_signed() {
         let states = Model { witnesses, scene, left_out: None }.states();
         println!("{witnesses} witnesses, {scene:?}: {} states", states.len());
         assert!(!states.iter().any(has_two_readings), "{witnesses} witnesses, {scene:?}");
-        let is_early = |it: &Station| it.has_signed && it.wait == Some(DELTA + 1);
-        assert!(states.iter().any(|it| is_early(&it.stations[1])), "nobody is spared the wait");
+        let is_early = |it: &Station| it.has_signed && it.wait.is_none();
+        assert!(states.iter().any(|it| is_early(&it.stations[1])), "nobody is spared the echo");
     }
 }
 
@@ -328,6 +360,8 @@ fn a6_without_any_one_condition_two_levels_are_signed() {
         (NoPrecommitUnderAPage, Page),
         (ProposalSavedWithThePrecommit, Restarts),
         (ProposalShownToAll, Death),
+        (AskingAsPromised, Death),
+        (PromiseThatIsEarlyEnough, Death),
     ] {
         let states = Model { witnesses: 5, scene, left_out: Some(condition) }.states();
         assert!(states.iter().any(has_two_readings), "{condition:?} is not needed");

@@ -32,7 +32,7 @@ impl Trick for BadLeader {
     }
 
     fn say(&mut self, plot: &mut Plot, mut letter: Letter) -> Option<Letter> {
-        let Message::ToStation(ToStation::Proposal(grounded)) = &mut letter.message else {
+        let Message::ToStation(ToStation::Proposal(grounded, _)) = &mut letter.message else {
             return Some(letter);
         };
         if plot.dice("proposal").gen_bool(0.5) {

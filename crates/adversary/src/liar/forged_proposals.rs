@@ -51,7 +51,7 @@ fn show(plot: &mut Plot, at_ms: u64, to: Seats, authors: Seats, pull: Pull) -> O
     plot.note_grounds(level_mm, &reports);
     let grounded =
         Grounded::new(plot.false_proposal(plot.epoch(), level_mm), &plot.instance.roster, &reports);
-    plot.post_at(at_ms, plot.show(to, ToStation::Proposal(Box::new(grounded))));
+    plot.post_at(at_ms, plot.show(to, ToStation::Proposal(Box::new(grounded), None)));
     plot.count("proposals_forged");
     Some(())
 }

@@ -8,7 +8,7 @@ pub struct LateProposal;
 
 impl Trick for LateProposal {
     fn say(&mut self, plot: &mut Plot, letter: Letter) -> Option<Letter> {
-        if !matches!(letter.message, Message::ToStation(ToStation::Proposal(_))) {
+        if !matches!(letter.message, Message::ToStation(ToStation::Proposal(..))) {
             return Some(letter);
         }
         let at_ms = plot.just_before(plot.now_ms + 3 * plot.delta_ms());

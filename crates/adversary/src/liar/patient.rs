@@ -51,7 +51,7 @@ impl Trick for Patient {
     }
 
     fn hear(&mut self, plot: &mut Plot, from: NodeKey, message: &Message) -> bool {
-        if let Message::ToStation(ToStation::Proposal(_)) = message {
+        if let Message::ToStation(ToStation::Proposal(..)) = message {
             self.reports.drain(..).for_each(|letter| plot.post(letter));
         }
         if let Message::History(history::Message::News(news)) = message {

@@ -41,7 +41,7 @@ impl Selective {
             Message::ToWitness(ToWitness::Choosing { step: Step::View(..), .. }) => {
                 now_ms + delta_ms / 2
             }
-            Message::ToStation(ToStation::Proposal(_)) => now_ms + 3 * delta_ms,
+            Message::ToStation(ToStation::Proposal(..)) => now_ms + 3 * delta_ms,
             _ => now_ms + delta_ms,
         };
         timer_ms.max(now_ms + self.hop_ms)

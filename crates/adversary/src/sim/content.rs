@@ -46,10 +46,10 @@ impl Content {
 fn kind(message: &Message) -> &'static str {
     match message {
         Message::ToWitness(ToWitness::Report { .. }) => "reports",
-        Message::ToWitness(ToWitness::Waited(_)) => "waits",
+        Message::ToWitness(ToWitness::Waited(_) | ToWitness::AskProposal(_)) => "waits",
         Message::ToWitness(ToWitness::Echo(_)) => "echoes",
         Message::ToWitness(ToWitness::Signing(_)) => "shares",
-        Message::ToStation(ToStation::Proposal(_)) => "proposals",
+        Message::ToStation(ToStation::Proposal(..)) => "proposals",
         Message::ToStation(ToStation::Leftovers { .. }) => "leftovers",
         Message::ToStation(ToStation::Signing { .. }) => "calls",
         Message::History(history::Message::News(it)) if !it.pages.is_empty() => "pages",

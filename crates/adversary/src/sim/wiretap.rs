@@ -103,6 +103,13 @@ impl World {
                     calls.truncate(MAX_CALLS_KEPT);
                 }
             }
+            Ok(Message::ToStation(ToStation::Proposal(shown, Some(permit)))) => {
+                self.wiretap
+                    .levels
+                    .entry(shown.proposal.epoch)
+                    .or_default()
+                    .insert(permit.level_mm);
+            }
             Ok(Message::ToStation(ToStation::Conflict(Conflict::Rival(rival)))) => {
                 self.note_warning(id, *from, rival);
             }
@@ -133,6 +140,11 @@ impl World {
                 self.audit_precommit(from, &lock);
             }
             Ok(Message::ToWitness(ToWitness::Signing(reply))) => self.audit_share(from, to, reply),
+            Ok(Message::ToStation(ToStation::Proposal(shown, Some(permit)))) => {
+                let epoch = shown.proposal.epoch;
+                self.history.epoch_mut(epoch).has_permit = true;
+                self.wiretap.levels.entry(epoch).or_default().insert(permit.level_mm);
+            }
             Ok(Message::ToStation(ToStation::Signing { call, permit })) => {
                 let Topic::Reading(epoch) = call.topic else { return };
                 self.history.epoch_mut(epoch).has_permit |= permit.is_some();

@@ -187,7 +187,7 @@ fn a4_witnesses_that_are_300_ms_apart_and_bid_two_against_two_agree() {
         .flat_map(|liar| [(liar, (&WITNESSES[..1], HIGH_MM)), (liar, (&WITNESSES[1..], LOW_MM))])
     {
         let (_, report) = stage.world.forge_report(liar, epoch, lie_mm);
-        let report = ToWitness::Report { epoch, report, offers: Vec::new() };
+        let report = ToWitness::Report { epoch, report, offers: Vec::new(), promised_ms: None };
         show(&mut stage.world, liar, to, &Message::ToWitness(report));
     }
     stage.assert_ends_well();
@@ -224,7 +224,7 @@ fn a3_witnesses_that_hold_different_pages_agree() {
     let epoch = world.run_epochs(1).end;
     for liar in 0..3 {
         let (_, report) = world.forge_report(liar, epoch, HIGH_MM);
-        let report = ToWitness::Report { epoch, report, offers: Vec::new() };
+        let report = ToWitness::Report { epoch, report, offers: Vec::new(), promised_ms: None };
         show(&mut world, liar, &WITNESSES, &Message::ToWitness(report));
     }
     let are_flagged =

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Content, Fate, Link, NodeId, Plan, World};
+use basin_protocol::agreement::Step;
+use basin_protocol::signing::Topic;
 use basin_protocol::wire::{Conflict, Message, ToStation, ToWitness};
 use basin_reading::Epoch;
 
@@ -36,6 +38,57 @@ fn a8_b3_a_healthy_station_is_sent_each_proposal_signature_and_page_once() {
     let counts = ["proposals", "outcomes", "pages", "time"].map(|it| content(&tap).messages(it));
     assert_eq!(counts, [72, 72, 1, 0]);
     assert_all_signed(&mut world, epochs);
+}
+
+#[test]
+fn a4_a6_a_healthy_station_echoes_only_to_those_on_duty_and_no_bid_is_relayed() {
+    let mut world = calm();
+    let tap = Tap::on(&mut world);
+    let epochs = world.run_epochs(8);
+    let counts = ["echoes", "proposals", "other"].map(|it| content(&tap).messages(it));
+    // The witnesses close without the last report, so both must be told which that is.
+    assert_eq!(counts, [16, 8, 0]);
+    let relays = tap.count(|it| match &it.message {
+        Message::ToWitness(ToWitness::Choosing { step: Step::Bid(bid), .. }) => {
+            bid.signatures.0.len() > 1
+        }
+        _ => false,
+    });
+    assert_eq!(relays, 0);
+    assert_all_signed(&mut world, epochs);
+}
+
+/// The coordinator tells station 0 nothing. The second delay makes its last promise too late for this epoch.
+#[test]
+fn a8_a_station_that_the_coordinator_leaves_out_is_told_within_three_deltas_of_the_signing() {
+    for earlier_delay_ms in [0, 600] {
+        let mut world = calm();
+        let (epoch, delta_ms) = (world.epoch() + 3, world.plan.delta_ms);
+        let liar = world.coordinator(epoch);
+        filter(&mut world, move |_, to, message| match message {
+            Message::ToStation(ToStation::Proposal(..)) if to == 0 => {
+                Fate::DelayMs(earlier_delay_ms)
+            }
+            _ => Fate::Pass,
+        });
+        world.run_to_ms(tick_ms(&world, epoch) - 1);
+        drop_where(&mut world, move |from, to, _| (from, to) == (liar, 0));
+        let tap = Tap::on(&mut world);
+        world.run_to_ms(tick_ms(&world, epoch) + 200 + 3 * delta_ms);
+        let is_told = |it: &Sent| match &it.message {
+            Message::ToStation(ToStation::Proposal(..)) => earlier_delay_ms == 0,
+            Message::History(_) => earlier_delay_ms > 0,
+            _ => false,
+        };
+        assert_eq!(tap.count(|it| it.to == 0 && it.from != liar && is_told(it)), 3);
+        world.run_for_ms(10 * delta_ms);
+        assert!(
+            tap.count(
+                |it| it.from == 0 && matches!(it.message, Message::ToWitness(ToWitness::Echo(_)))
+            ) > 0
+        );
+        assert!(held_after_ms(&world, 0, epoch) < 8 * delta_ms);
+    }
 }
 
 #[test]
@@ -107,9 +160,14 @@ fn s1_k7_patient_liars_make_a_station_pay_neither_for_more_permits_nor_for_their
             (call.attempt.as_ref())
                 .map(|_| calls.entry((it.from, call.topic)).or_default().push(permit.is_some()))
         }
+        Message::ToStation(ToStation::Proposal(shown, Some(_))) if it.to == 0 => {
+            calls.entry((it.from, Topic::Reading(shown.proposal.epoch))).or_default().push(true);
+            Some(())
+        }
         _ => None,
     });
-    assert!(calls.values().any(|it| it.len() > 1), "no attempt was spoiled");
+    let attempts = |it: &Vec<bool>| it.iter().filter(|has_permit| !**has_permit).count();
+    assert!(calls.values().any(|it| attempts(it) > 1), "no attempt was spoiled");
     assert!(calls.values().all(|it| it[0] && !it[1..].contains(&true)), "{calls:?}");
     assert!(world.attacks("reports_delayed") > 0);
     assert_eq!(content(&tap).messages("leftovers"), 0);

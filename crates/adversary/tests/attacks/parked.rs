@@ -28,7 +28,7 @@ impl Stage {
 
     fn show_the_proposal(&mut self, side: usize, permit: &Settled<Verdict>) {
         let grounded = permit.value.grounded().cloned().expect("it is a level");
-        let proposal = Message::ToStation(ToStation::Proposal(Box::new(grounded)));
+        let proposal = Message::ToStation(ToStation::Proposal(Box::new(grounded), None));
         show(&mut self.world, LIAR, SIDES[side], &proposal);
     }
 

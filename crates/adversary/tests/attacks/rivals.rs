@@ -267,7 +267,7 @@ fn a6_a_level_that_is_not_sound_for_its_reports_gets_no_echo() {
         let (level_mm, reports) = stage.grounds(honest, HIGH_MM);
         let unsound = (level_mm + 1, reports);
         let grounded = stage.permit(unsound.clone()).value.grounded().cloned().expect("a level");
-        let proposal = Message::ToStation(ToStation::Proposal(Box::new(grounded)));
+        let proposal = Message::ToStation(ToStation::Proposal(Box::new(grounded), None));
         show(&mut stage.world, LIAR, &HONEST, &proposal);
         assert!(!stage.gets_a_share(&HONEST, unsound));
     }

@@ -56,7 +56,12 @@ fn assert_on_time_with_a_view_sent_after(last_call_by_ms: u64) {
         _ => None,
     });
     let (_, report) = world.forge_report(0, epoch, 9000);
-    let first = Message::ToWitness(ToWitness::Report { epoch, report, offers: vec![offers[&0]] });
+    let first = Message::ToWitness(ToWitness::Report {
+        epoch,
+        report,
+        offers: vec![offers[&0]],
+        promised_ms: None,
+    });
     show(&mut world, 0, &HONEST_WITNESSES, &first);
     let mut offered = BTreeSet::new();
     while world.now_ms() < tick_ms(&world, epoch + 1) + DELTA_MS {

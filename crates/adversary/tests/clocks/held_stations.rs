@@ -62,9 +62,10 @@ impl Siege {
         world.run_to_ms(world.charter.schedule.tick_ms(epoch) - world.plan.delta_ms - 1);
         for liar in 0..faulty {
             let (_, report) = world.forge_report(liar, epoch, LIE_MM);
-            for word in
-                [ToWitness::Report { epoch, report, offers: Vec::new() }, ToWitness::Waited(epoch)]
-            {
+            for word in [
+                ToWitness::Report { epoch, report, offers: Vec::new(), promised_ms: None },
+                ToWitness::Waited(epoch),
+            ] {
                 let bytes = Message::ToWitness(word).encode();
                 world
                     .honest(Role::Witness)

@@ -199,7 +199,8 @@ fn a6_a_share_beside_a_rival_is_found() {
         let permit = world.forge_permit((&WITNESSES[1..], 0), (epoch, 0), Vec::new());
         let rival = &permit.value.grounded().unwrap().proposal;
         let warning = Message::ToStation(ToStation::Conflict(Conflict::Rival(rival.clone())));
-        world.run_for_ms(world.plan.delta_ms / 2);
+        // The proposal has waited Δ/2 for the last precommit.
+        world.run_for_ms(world.plan.delta_ms);
         for station in 0..STATIONS {
             if is_saved {
                 let label = Label(format!("proposals-{epoch}"));

@@ -128,7 +128,7 @@ fn of_agreement() -> Vec<Message> {
     };
     let begun = Begun { reports: reports.clone(), words: by_all(MAX_STATIONS) };
     vec![
-        Message::ToStation(ToStation::Proposal(Box::new(grounded()))),
+        Message::ToStation(ToStation::Proposal(Box::new(grounded()), None)),
         Message::ToStation(ToStation::Begun { epoch, generation, begun }),
         Message::ToStation(ToStation::Leftovers { epoch, generation, reports }),
         Message::ToWitness(ToWitness::Choosing { epoch, generation, step: Step::Bid(bid.into()) }),

@@ -34,7 +34,9 @@ impl Node {
             ToStation::Leftovers { epoch, generation, reports } => {
                 station.on_leftovers(view, (epoch, generation), &reports)?
             }
-            ToStation::Proposal(shown) => effects = station.on_proposal(view, *shown)?,
+            ToStation::Proposal(shown, precommits) => {
+                effects = station.on_proposal(view, from, *shown, precommits)?
+            }
             ToStation::AskPrevotes(epoch) => effects = station.on_ask_for_prevotes(view, epoch),
             ToStation::Conflict(Conflict::Rival(rival)) => {
                 effects = Station::on_rival(view, rival)?
@@ -84,7 +86,7 @@ impl Node {
         match whole.value {
             Verdict::Level(shown) => {
                 require(span == Span::one(shown.proposal.epoch), Offence::Malformed)?;
-                let effects = station.on_proposal(view, *shown)?;
+                let effects = station.on_proposal(view, from, *shown, None)?;
                 self.apply(turn, effects);
             }
             Verdict::Decided { decides: None, .. } => {

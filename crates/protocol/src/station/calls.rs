@@ -72,8 +72,9 @@ impl Station {
                 continue;
             }
             if let Some(held) = permit(view, epoch) {
-                effects
-                    .extend(held.grounded().into_iter().flat_map(|it| self.echoes.begin(view, it)));
+                effects.extend(
+                    held.grounded().into_iter().flat_map(|it| self.echoes.begin(view, it, None)),
+                );
             } else if let Some(checked) = self.echoes.of(epoch)
                 && let Some(precommits) = unchecked.take()
             {

@@ -1,19 +1,29 @@
 //! Checking what the witnesses show a station about a level (A6, A7).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use basin_reading::Epoch;
+use basin_reading::{Epoch, NodeKey};
 
+use super::consent::{is_unanimous, permit};
 use super::{Station, is_signable, takes_part};
 use crate::agreement::{Grounded, Instance, Proposal, ReportList, Reports};
 use crate::consensus::Settled;
+use crate::history::Learned;
 use crate::log::{Record, check_head};
 use crate::offence::Offence;
+use crate::verdict::{Permit, Precommits, Proof};
 use crate::view::{Effect, View};
 
 impl Station {
     /// Echoes the epoch's first sound proposal, and saves it. Any other is only a rival (A6).
-    pub fn on_proposal(&mut self, view: View, shown: Grounded) -> Result<Vec<Effect>, Offence> {
+    pub fn on_proposal(
+        &mut self,
+        view: View,
+        from: NodeKey,
+        shown: Grounded,
+        precommits: Option<Precommits>,
+    ) -> Result<Vec<Effect>, Offence> {
         let (proposal, rosters) = (&shown.proposal, &view.known.rosters);
         // The signature may overtake the proposal. The echo then spares the station further copies.
         let is_wanted = takes_part(view, proposal.epoch) || is_signable(view, proposal.epoch);
@@ -21,21 +31,41 @@ impl Station {
             return Self::on_rival(view, shown.proposal);
         };
         let seen = self.seen.of(view, &instance);
-        if self.echoes.of(proposal.epoch).is_some() {
+        let is_needed = is_signable(view, proposal.epoch) && permit(view, proposal.epoch).is_none();
+        let permit_of = |checked| {
+            let precommits = precommits.filter(|_| is_needed);
+            precommits.map_or(Ok(None), |it| Permit::of_proposal(checked, it, rosters))
+        };
+        let keep = |permit| Effect::Made(Box::new(Learned::Settled(Proof::Permit(permit))));
+        if let Some(checked) = self.echoes.of(proposal.epoch) {
             if let Some(seen) =
                 seen.filter(|seen| shown.reports.levels_mm().any(|it| seen.lacks(it)))
             {
                 shown.reports.check_signatures(&instance, &mut self.key_points)?;
                 seen.extend(shown.reports.levels_mm());
             }
-            return Self::on_rival(view, shown.proposal);
+            let permit = permit_of(checked)?.map(keep);
+            return Ok(Self::on_rival(view, shown.proposal)?.into_iter().chain(permit).collect());
         }
         if !view.known.history.proposals.of(proposal.epoch).any(|held| held == proposal) {
             proposal.check(rosters)?;
         }
         shown.reports.check(&instance, proposal.level_mm, &mut self.key_points)?;
         seen.into_iter().for_each(|it| it.extend(shown.reports.levels_mm()));
-        Ok(self.echoes.begin(view, &shown))
+        let permit = permit_of(&shown)?;
+        let is_unanimous =
+            permit.as_ref().is_some_and(|it| is_unanimous(view, it, &BTreeSet::new()));
+        if is_unanimous {
+            self.promise.on_unanimous_permit(&instance, view.now.unix_ms);
+        }
+        let is_signed = view.ledger.signed_mm(proposal.epoch).is_some();
+        let is_spared = self.promise.is_open(proposal.epoch) && (is_unanimous || is_signed);
+        let mut effects = self.echoes.begin(view, &shown, is_spared.then_some(from));
+        if self.echoes.told(proposal.epoch, proposal.level_mm).is_some() {
+            self.promise.settle(proposal.epoch);
+        }
+        effects.extend(permit.map(keep));
+        Ok(effects)
     }
 
     /// Saves a proposal even if it has echoed none, since that level may have been signed (A7).

@@ -33,7 +33,7 @@ pub fn permit<'a>(View { known, .. }: View<'a>, epoch: Epoch) -> Option<&'a Perm
 
 /// A6: whether every witness that could warn the station has said already that it knew no rival.
 /// `tests/unanimous_model.rs` shows what each condition is for.
-fn is_unanimous(view: View, permit: &Permit, told: &BTreeSet<NodeKey>) -> bool {
+pub fn is_unanimous(view: View, permit: &Permit, told: &BTreeSet<NodeKey>) -> bool {
     let (epoch, settled) = (permit.reading().epoch, permit.settled());
     let roster = view.known.rosters.at(epoch);
     // Liars may hide the rosters that seat a newcomer, so those that it only dials count too.

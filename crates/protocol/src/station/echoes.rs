@@ -18,7 +18,8 @@
 //! - An answer that has arrived must be read. A wake follows the mail, but the process may stall between the
 //!   two. The wait therefore ends only at the wake after the one that finds its time over.
 //!
-//! A unanimous permit spares the wait (`consent.rs`). None of this is saved. A station that restarts echoes and waits again.
+//! A unanimous permit spares the wait (`consent.rs`), and after a promise most of the echoes too (`promise.rs`).
+//! None of this is saved. A station that restarts echoes and waits again.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,6 +43,8 @@ const DELTAS_BETWEEN_LATE_ECHOES: u64 = 2;
 enum Stage {
     /// The roster is too new, too few witnesses serve, or another past epoch has just been echoed.
     Unsent,
+    /// The permit is unanimous, so most witnesses are sent the echo only if the signature does not come.
+    Spared,
     /// The echo has been handed to the driver.
     Leaving,
     Waiting {
@@ -86,7 +89,8 @@ impl Echoed {
     fn send(&mut self, view: View, not_before: &mut NotBefore) -> Option<Effect> {
         let (now_ms, roster) = (view.now.unix_ms, &self.instance.roster);
         let spread_ms = roster.known_since_ms.saturating_add(roster.delta_ms());
-        let is_late = self.stage == Stage::Unsent && self.instance.epoch < view.epoch();
+        let is_late = matches!(self.stage, Stage::Unsent | Stage::Spared)
+            && self.instance.epoch < view.epoch();
         let turn_ms = if is_late { not_before.past_epoch_ms } else { 0 }.max(not_before.served_ms);
         self.wake_at_ms = Some(now_ms.max(spread_ms).max(turn_ms));
         if now_ms < spread_ms || now_ms < turn_ms {
@@ -104,11 +108,24 @@ impl Echoed {
         Some(self.message(view, self.has_sent_prevotes))
     }
 
+    /// Echoes to the coordinator alone. If the proposal lacks reports, those on duty must know which (A8).
+    fn spare(&mut self, view: View, coordinator: NodeKey) -> Effect {
+        let (now_ms, roster) = (view.now.unix_ms, &self.instance.roster);
+        let is_whole = self.checked.authors().len() == roster.stations.len();
+        let on_duty = self.instance.turns().filter(|it| !is_whole && self.instance.has_on_duty(it));
+        self.told = on_duty.chain([coordinator]).collect();
+        let asks_ms = now_ms + Echo::DELTAS_BEFORE_ASKING * roster.delta_ms();
+        (self.stage, self.sent_ms, self.wake_at_ms) = (Stage::Spared, now_ms, Some(asks_ms));
+        let echo = Message::ToWitness(ToWitness::Echo(Echo::of(&self.checked, false)));
+        Effect::SendOn(Lane::Once, self.told.iter().copied().collect(), echo)
+    }
+
     fn wake(&mut self, view: View, not_before: &mut NotBefore) -> Option<Effect> {
         let (now, delta_ms) = (view.now, self.instance.roster.delta_ms());
         self.wake_at_ms.take_if(|at_ms| *at_ms <= now.unix_ms)?;
         let (stage, in_ms) = match self.stage {
-            Stage::Unsent => return self.send(view, not_before),
+            Stage::Spared if !is_signable(view, self.instance.epoch) => return None,
+            Stage::Unsent | Stage::Spared => return self.send(view, not_before),
             Stage::Leaving => {
                 let until_monotonic_ms = now.monotonic_ms + delta_ms;
                 (Stage::Waiting { until_monotonic_ms }, until_monotonic_ms - now.monotonic_ms)
@@ -157,9 +174,17 @@ impl Echoes {
         self.of_level(epoch, level_mm).is_some_and(|it| it.stage == Stage::Waited)
     }
 
-    /// Echoes a checked proposal if it is the epoch's first, and only then saves it.
-    pub fn begin(&mut self, view: View, checked: &Grounded) -> Vec<Effect> {
-        let (proposal, mut effects) = (&checked.proposal, Vec::new());
+    /// Echoes a checked proposal if it is the epoch's first, and only then saves it. It may be `spared_by`
+    /// a coordinator's unanimous permit.
+    pub fn begin(
+        &mut self,
+        view: View,
+        checked: &Grounded,
+        spared_by: Option<NodeKey>,
+    ) -> Vec<Effect> {
+        let proposal = &checked.proposal;
+        let save = view.lacks_proposal(proposal).then(|| Effect::Proposed(proposal.clone()));
+        let mut effects = Vec::from_iter(save);
         if let Entry::Vacant(first) = self.by_epoch.entry(proposal.epoch)
             && let Some(instance) = proposal.instance(&view.known.rosters)
         {
@@ -173,9 +198,13 @@ impl Echoes {
                 told,
                 wake_at_ms: None,
             };
-            effects.extend(first.insert(new).send(view, &mut self.not_before));
+            let new = first.insert(new);
+            match spared_by.filter(|_| self.not_before.served_ms <= view.now.unix_ms) {
+                // After the save, it shares the packet of a share that waits for that.
+                Some(coordinator) => effects.push(new.spare(view, coordinator)),
+                None => _ = effects.splice(..0, new.send(view, &mut self.not_before)),
+            }
         }
-        effects.extend(view.lacks_proposal(proposal).then(|| Effect::Proposed(proposal.clone())));
         effects
     }
 

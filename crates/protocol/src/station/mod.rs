@@ -5,6 +5,7 @@
 //! | `reporting` | the report, and the station's words about the time (A1, A2, T3) |
 //! | `record` | the levels of an outage, which it sends afterwards (A9) |
 //! | `calm` | whether the next report may go without its repairs and spare nonces (A1) |
+//! | `promise` | when it speaks up, unless a unanimous permit has come (A8) |
 //! | `checking` | whether a proposal, a rival or a page's record is genuine (A6, A7) |
 //! | `echoes` | the echo, and the wait of Δ after it (A6) |
 //! | `consent` | what the station may sign (S1) |
@@ -19,6 +20,7 @@ mod checking;
 mod consent;
 mod echoes;
 mod old_decides;
+mod promise;
 mod record;
 mod reporting;
 mod seen;
@@ -36,6 +38,7 @@ use self::calls::PendingCall;
 use self::calm::Calm;
 use self::echoes::Echoes;
 use self::old_decides::OldDecides;
+use self::promise::Promise;
 pub use self::record::Entry;
 use self::record::Record;
 use self::seen::SeenReports;
@@ -60,6 +63,7 @@ pub struct Station {
     /// When to read the gauge for the record, or to send some of that (A9).
     record_at_ms: Option<u64>,
     calm: Calm,
+    promise: Promise,
     seen: SeenReports,
     key_points: basin_threshold::KeyPoints,
     echoes: Echoes,
@@ -93,6 +97,7 @@ impl Station {
             record: Record::load(saved),
             record_at_ms: None,
             calm: Calm::default(),
+            promise: Promise::default(),
             seen: SeenReports::default(),
             key_points: Default::default(),
             echoes: Echoes::default(),
@@ -147,7 +152,13 @@ impl Station {
 
     pub fn wake_at_ms(&self, schedule: Schedule) -> u64 {
         let report_at_ms = self.reporter.wake_at_ms(schedule, self.epoch + 1);
-        let timers = [report_at_ms, self.waited_at_ms, self.record_at_ms, self.echoes.wake_at_ms()];
+        let timers = [
+            report_at_ms,
+            self.waited_at_ms,
+            self.record_at_ms,
+            self.echoes.wake_at_ms(),
+            self.promise.wake_at_ms(),
+        ];
         timers.into_iter().flatten().fold(schedule.deadline_ms(self.epoch), u64::min)
     }
 
@@ -156,6 +167,7 @@ impl Station {
         self.note_awake(view);
         let epoch = view.epoch();
         let mut effects = self.echoes.wake(view);
+        effects.extend(self.keep_the_promise(view));
         effects.extend(self.begin_epoch(view));
         if self.epoch < epoch {
             self.epoch = epoch;

@@ -78,12 +78,13 @@ impl Station {
         let (instance, is_calm) =
             (Instance::new(epoch, &view.known.rosters), self.calm.precedes(epoch));
         let lane = self.calm.lane_of_report(epoch);
+        let promised_ms = self.promise.make(&instance, view.now.unix_ms);
         let copies = roster.witness_keys().into_iter().map(|witness| {
             let offers = match is_calm && !instance.has_on_duty(&witness) {
                 true => Vec::new(),
                 false => self.offers_with_a_report(witness, epoch),
             };
-            let copy = Message::ToWitness(ToWitness::Report { epoch, report, offers });
+            let copy = Message::ToWitness(ToWitness::Report { epoch, report, offers, promised_ms });
             Effect::SendOn(lane, vec![witness], copy)
         });
         noted.into_iter().chain(save).chain(copies).collect()
@@ -136,6 +137,12 @@ impl Station {
         let is_needed = takes_part(view, self.epoch) && view.ledger.outcome(self.epoch).is_none();
         let witnesses = view.known.rosters.at(self.epoch).witness_keys();
         is_needed.then(|| Effect::to_witnesses(witnesses, ToWitness::Waited(self.epoch)))
+    }
+
+    /// The witnesses would take its silence to mean that it holds their proposal (A8).
+    pub(super) fn keep_the_promise(&mut self, view: View) -> Option<Effect> {
+        let ask = ToWitness::AskProposal(self.promise.take_due(view.now.unix_ms)?);
+        Some(Effect::to_witnesses(view.known.peers.keys().copied().collect(), ask))
     }
 
     pub(super) fn prepare_next_epoch(&mut self, view: View) -> Option<Effect> {

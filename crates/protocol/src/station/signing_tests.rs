@@ -166,7 +166,7 @@ impl Bench {
     }
 
     fn propose(&mut self, level_mm: i32) -> Vec<Did> {
-        self.show(ToStation::Proposal(self.grounded(level_mm)))
+        self.show(ToStation::Proposal(self.grounded(level_mm), None))
     }
 
     fn rival(&self, level_mm: i32) -> ToStation {
@@ -334,7 +334,7 @@ fn a6_only_a_genuine_and_sound_proposal_is_echoed_and_only_the_first() {
         (with(8, &[(0, 0), (1, 1), (2, 2)]), Offence::Unsound),
     ];
     for (shown, offence) in spoiled {
-        assert_eq!(bench.show(ToStation::Proposal(shown.clone())), [Blame(offence)]);
+        assert_eq!(bench.show(ToStation::Proposal(shown.clone(), None)), [Blame(offence)]);
         assert_eq!(bench.invite(Some(bench.whole(Verdict::Level(shown)))), [Blame(offence)]);
     }
     let did = [7, 7, 8, 9].map(|level_mm| bench.propose(level_mm));
@@ -357,7 +357,7 @@ fn a6_the_first_echo_carries_the_prevotes_once_there_is_no_time_for_a_second_wai
         let mut bench = Bench::new();
         let instance = crate::agreement::Instance::new(bench.epoch, &bench.reach.known.rosters);
         bench.reach.now_ms = instance.last_call_ms() + after_ms;
-        bench.show(ToStation::Proposal(bench.grounded(7))).remove(0)
+        bench.show(ToStation::Proposal(bench.grounded(7), None)).remove(0)
     });
     assert_eq!(echoes, [Echo(7), EchoWithPrevotes(7)]);
 }

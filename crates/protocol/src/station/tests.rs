@@ -147,13 +147,13 @@ fn k7_a_station_scores_by_the_reports_of_every_proposal_and_by_the_leftovers() {
     let (epoch, roster) = (reach.first_epoch(), reach.known.rosters.charter());
     station.wake(reach.view());
     let mut shown = grounded(roster, epoch, 7);
-    station.on_proposal(reach.view(), shown.clone()).unwrap();
+    station.on_proposal(reach.view(), witness(0).key(), shown.clone(), None).unwrap();
     shown.reports = crate::fixture::grounds(roster, (epoch, 7), &[(0, 0), (1, 1), (3, 2)]);
-    assert!(station.on_proposal(reach.view(), shown.clone()).is_err());
+    assert!(station.on_proposal(reach.view(), witness(0).key(), shown.clone(), None).is_err());
     let forged = vec![(4, report(roster, 3, epoch, 9))];
     assert!(station.on_leftovers(reach.view(), (epoch, 0), &forged).is_err());
     shown.reports = crate::fixture::grounds(roster, (epoch, 7), &[(0, 0), (1, 1), (3, 3)]);
-    station.on_proposal(reach.view(), shown).unwrap();
+    station.on_proposal(reach.view(), witness(0).key(), shown, None).unwrap();
     station
         .on_leftovers(reach.view(), (epoch, 0), &vec![(4, report(roster, 4, epoch, 9))])
         .unwrap();

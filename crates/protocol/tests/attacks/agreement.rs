@@ -19,7 +19,7 @@ fn s1_bare_precommits_stop_no_witness_from_voting() {
             let grounded = value.grounded().unwrap().clone();
             let precommits =
                 Precommits { level_mm: grounded.proposal.level_mm, round, generation, votes };
-            world.say(5, [3], &Message::ToStation(ToStation::Proposal(Box::new(grounded))));
+            world.say(5, [3], &Message::ToStation(ToStation::Proposal(Box::new(grounded), None)));
             let sharing = world.log(3).state().sharings.last().unwrap().id.slot;
             let call = Call { topic: Topic::Reading(EPOCH), sharing, attempt: None };
             let permit = Some(ShownPermit::Precommits(precommits));

@@ -64,8 +64,12 @@ impl World {
             )
         }));
         for station in self.lying_stations() {
-            let report =
-                ToWitness::Report { epoch, report: reports[station].1, offers: Vec::new() };
+            let report = ToWitness::Report {
+                epoch,
+                report: reports[station].1,
+                offers: Vec::new(),
+                promised_ms: None,
+            };
             self.say(station, to(), &Message::ToWitness(report));
         }
         let authors = authors_of(&reports);
