@@ -40,6 +40,7 @@ The older entries that are linked here argue with four witnesses. With five, mos
 | The key is lost with its shares, and with their parts or the authority's key | Forced. Whatever the survivors can rebuild, a thief of the same things can: [case 8](limits-checked.md), [rebuilding](rebuilding-a-reach.md) |
 | `retire` loses the key | Choice. Dealings that anybody can check would need no word from a silent station, but they take a new ceremony: [case 11](limits-checked.md), [bug 44](bug-44-old-shares-stay.md) |
 | Liars get the key from leavers' or lost disks | Forced, because no message can show that a disk is locked away or destroyed: [case 11](limits-checked.md), [odd reaches](leavers-of-an-odd-reach.md) |
+| Old shares from before a resize give the key | Forced, because the key stays the same, and no message can show that a copy of a share is gone: [decision](resizing.md#the-model) |
 | The authority's key and three witnesses' disks give the key | Choice. It is the price of a reach that outlives its stations: [decision](rebuilding-a-reach.md) |
 | One nonce signs twice | Choice. Each cure adds a round trip to every attempt to sign: [decision](nonces-and-copies.md) |
 | A gauge's command reads the station's share | The command runs as the station's user. No confinement was built |

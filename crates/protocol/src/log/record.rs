@@ -142,19 +142,14 @@ impl Plan {
     /// Binds every proof and ciphertext to this plan (K3).
     pub fn terms(&self, rosters: &Rosters) -> Terms {
         let charter = rosters.charter();
-        let founding = Terms {
-            ceremony: Digest::of("plan", &(charter.scope, self)).0,
-            threshold: charter.quorum().honest_alone(),
-            holders: charter.stations.len(),
-            previous: None,
-        };
         // A node takes no record before the roster that it names.
-        let (Some((_, source)), Some(dealt_to)) = (&self.source, rosters.get(self.generation))
-        else {
-            return founding;
-        };
-        let (threshold, holders) = (dealt_to.quorum().honest_alone(), dealt_to.stations.len());
-        Terms { threshold, holders, previous: Some(source.clone()), ..founding }
+        let dealt_to = rosters.get(self.generation).unwrap_or(charter);
+        Terms {
+            ceremony: Digest::of("plan", &(charter.scope, self)).0,
+            threshold: dealt_to.quorum().honest_alone(),
+            holders: dealt_to.stations.len(),
+            previous: self.source.as_ref().map(|(_, sharing)| sharing.clone()),
+        }
     }
 
     /// K3: checks that each key is the one of the member in that seat.

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use basin_reading::{Epoch, NodeKey, Outcome, Reading};
+use basin_reading::{Epoch, NodeKey, Outcome, Reading, Voucher};
 
 use super::{Station, is_signable};
+use crate::agreement::Proposal;
 use crate::challenge;
 use crate::consensus::FIRST_ROUND;
 use crate::history::Learned;
@@ -49,6 +50,20 @@ pub fn is_unanimous(view: View, permit: &Permit, told: &BTreeSet<NodeKey>) -> bo
         && is_everybodys
 }
 
+/// O15: whether the level rests on the reports of the roster before a resize, whose limit on liars has ended.
+/// R3 allows that roster until the next, and lying witnesses could use it for years.
+fn is_of_a_former_size(View { known, .. }: View, permit: &Permit) -> bool {
+    let Some(Proposal { epoch, generation, .. }) = permit.grounded().map(|it| &it.proposal) else {
+        return false;
+    };
+    let roster = known.rosters.at(*epoch);
+    let since_ms = (epoch - roster.from_epoch).saturating_mul(roster.schedule.period_ms);
+    roster.is_a_resize()
+        && *generation < roster.generation
+        && since_ms >= Voucher::LAPSE_MS
+        && known.log.erasure().is_some_and(|it| it.keep().generation >= roster.generation)
+}
+
 impl Station {
     /// For a reading, `level_mm` is the level that the caller has named.
     pub(super) fn consent(&mut self, view: View, topic: Topic, level_mm: Option<i32>) -> Consent {
@@ -83,6 +98,7 @@ impl Station {
             _ if proposals.is_contested(epoch) => refusal(Message::ToWitness(ToWitness::Rivals(
                 proposals.of(epoch).cloned().collect(),
             ))),
+            Some(permit) if is_of_a_former_size(view, permit) => Consent::Refused(None),
             Some(permit) if self.may_sign_by(view, permit) => {
                 Consent::Given(Subject::reading(permit))
             }
