@@ -492,7 +492,7 @@ impl Archive {
     /// The first epoch that seems to be open. Only the witnesses can confirm that.
     pub fn open_epoch(&self) -> Epoch {
         let after_newest = self.newest(0..=Epoch::MAX).map_or(0, |newest| newest.saturating_add(1));
-        self.schedule().epoch_at(self.present_ms()).max(after_newest)
+        self.epoch_at(self.present_ms()).max(after_newest)
     }
 
     pub fn json(&self, epoch: Epoch, outcome: Option<Outcome>) -> OutcomeJson {

@@ -7,6 +7,7 @@
 mod archive;
 pub mod blocks;
 mod challenge;
+mod closed;
 mod crowding;
 pub mod dates;
 mod disk;

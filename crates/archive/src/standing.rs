@@ -123,7 +123,7 @@ impl Archive {
         if was_current.load(Relaxed) && !status.is_outside {
             return true;
         }
-        let is_current = status.caught_up && self.holds_all_since_latest();
+        let is_current = (status.caught_up || self.is_final()) && self.holds_all_since_latest();
         was_current.fetch_or(is_current, Relaxed);
         is_current
     }
@@ -139,6 +139,7 @@ impl Archive {
             let up_ms = since_boot().saturating_sub(*started_at).as_millis() as u64;
             let first = self.schedule().epoch_at(self.present_ms().saturating_sub(up_ms));
             first >= self.first_not_due()
+                && !self.has_closed()
                 && !self.holds_all_between_latest_and(first.saturating_add(1))
         })
     }
@@ -162,8 +163,7 @@ impl Archive {
         is_whole
             && !self.awaits_its_first_epoch()
             && !self.is_stranded()
-            && status.caught_up
-            && !status.is_off_duty
+            && (self.is_final() || (status.caught_up && !status.is_off_duty))
             && self.fault().is_none()
     }
 
@@ -194,7 +194,7 @@ impl Archive {
     pub fn is_failing(&self) -> bool {
         self.is_stranded()
             || self.fault().is_some()
-            || (self.keyed().is_some() && !self.is_current())
+            || (self.keyed().is_some() && !self.is_current() && !self.has_closed())
     }
 
     fn is_stranded(&self) -> bool {
@@ -218,7 +218,7 @@ impl Archive {
     }
 
     pub fn first_not_due(&self) -> Epoch {
-        self.schedule().epoch_at(self.present_ms().saturating_sub(SLACK_MS))
+        self.epoch_at(self.present_ms().saturating_sub(SLACK_MS))
     }
 
     fn holds_all(&self, epochs: Range<Epoch>) -> bool {

@@ -124,6 +124,8 @@ pub struct Annex {
     /// The last roster that handed a lost station's share to a newcomer, and the hash of what that
     /// newcomer was given (K9).
     pub rebuilt: Option<(u64, [u8; 32])>,
+    /// The reach has no epochs from this one on, which would have begun a page (O16).
+    pub closed_from: Option<Epoch>,
 }
 
 impl Annex {
@@ -203,6 +205,11 @@ impl Roster {
         self.stations.iter().chain(&self.witnesses)
     }
 
+    /// Whether the reach is closed, and so never has this epoch.
+    pub fn ends_before(&self, epoch: Epoch) -> bool {
+        self.annex.closed_from.is_some_and(|it| it <= epoch)
+    }
+
     /// The number of the last recovery, or zero.
     pub fn recovery(&self) -> u64 {
         self.annex.recovered.map_or(0, |it| it.number)
@@ -257,6 +264,9 @@ impl fmt::Display for Roster {
         }
         if let Some((generation, bequest)) = &self.annex.rebuilt {
             writeln!(f, "rebuilt {generation} {}", Hex(bequest))?;
+        }
+        if let Some(epoch) = self.annex.closed_from {
+            writeln!(f, "closed_from {epoch}")?;
         }
         Ok(())
     }

@@ -137,6 +137,11 @@ fn could_sign_without(roster: &Roster, witnesses: usize) -> bool {
 async fn follow(reach: &Arc<Reach>, source: &str) {
     let mut retry = FIRST_RETRY;
     while reach.sources().contains(source) {
+        // O16: nothing more will come, though the source may still have history and reports to copy.
+        if reach.archive.is_final() {
+            sleep(SLOWEST_RETRY).await;
+            continue;
+        }
         let ended = listen(reach, source, &mut retry).await;
         lock(&reach.heard).remove(source);
         reach.parked.set(source, false);

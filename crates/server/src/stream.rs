@@ -266,10 +266,8 @@ impl Cursor {
 
     /// Epochs before this one are sent whether or not they have an outcome.
     fn first_awaited(&self) -> Epoch {
-        let by_clock = self
-            .archive
-            .schedule()
-            .epoch_at(self.archive.present_ms().saturating_sub(UNKNOWN_AFTER_MS));
+        let by_clock =
+            self.archive.epoch_at(self.archive.present_ms().saturating_sub(UNKNOWN_AFTER_MS));
         by_clock.max(self.archive.store().newest_signed().map_or(0, |(epoch, _)| epoch))
     }
 
@@ -336,7 +334,9 @@ impl Cursor {
         let overdue_ms = schedule.deadline_ms(self.next).saturating_add(UNKNOWN_AFTER_MS);
         let left_ms = overdue_ms.saturating_sub(self.archive.present_ms());
         Duration::from_millis(
-            if has_key { left_ms } else { u64::MAX }.min(schedule.period_ms).max(1),
+            if has_key && !self.archive.has_closed() { left_ms } else { u64::MAX }
+                .min(schedule.period_ms)
+                .max(1),
         )
     }
 

@@ -120,7 +120,7 @@ impl Archive {
     /// The same, but a server that has been in touch until now asks for longer. Its link may have stalled,
     /// or the round before may have waited for a further witness.
     pub async fn confirm_patiently(&self) -> Option<Confirmed> {
-        if !self.rounds().is_in_touch.load(Acquire) {
+        if !self.rounds().is_in_touch.load(Acquire) || self.is_final() {
             return self.confirm().await;
         }
         let keep_asking = async {
@@ -150,6 +150,9 @@ impl Archive {
     /// Like [`Archive::confirm`], but while this epoch is in doubt it waits for the other witnesses too. One liar in
     /// a quorum can cast that doubt, and must gain no more by it than by silence.
     pub async fn confirm_open(&self, coming: Epoch) -> Option<Confirmed> {
+        if let confirmed @ Some(_) = self.confirmed_for_good() {
+            return confirmed;
+        }
         let (mut replies, mut best) = (self.ask(None, coming), None);
         let listen = async {
             while let Some(reply) = replies.recv().await {
@@ -185,7 +188,7 @@ impl Archive {
         *lock(&self.rounds().questions) = Some(sender);
         let recheck = SLOWEST_RECHECK.min(Duration::from_millis(self.schedule().period_ms));
         let (mut questions, mut paid_until) = (Vec::<Question>::new(), Instant::now());
-        loop {
+        while !self.is_final() {
             let is_confirmed = self.run_round(std::mem::take(&mut questions)).await;
             let (renew_at, newest) = (Instant::now() + RENEW_EVERY, self.newest(0..=Epoch::MAX));
             while timeout(recheck, queue.recv_many(&mut questions, 1)).await.is_err() {

@@ -76,7 +76,9 @@ pub struct MoveArgs {
 
 pub async fn set(args: SetArgs) -> Result<()> {
     let office = Office::open(&args.office)?;
-    let reaches = args.reach.map_or_else(|| office.plan.reaches(), |reach| vec![reach]);
+    let reaches = office.registers.iter().filter(|it| it.newest().annex.closed_from.is_none());
+    let reaches =
+        args.reach.map_or_else(|| reaches.map(|it| it.reach()).collect(), |reach| vec![reach]);
     let requests = args.settings.requests(args.reach)?;
     let (_locks, mut couriers) = office.couriers(&reaches).await?;
     office.carry_out(&mut couriers, office.route(&requests).await?).await?;

@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use basin_protocol::orders::{List, Order, StepState, Wait};
-use basin_protocol::roster::{Amendment, Basis};
+use basin_protocol::roster::{Amendment, Basis, Change};
 use basin_protocol::statement::Signed;
+use basin_reading::Page;
 
 use super::changes::displaces;
 use super::effects::tell_of_old_shares;
@@ -87,6 +88,10 @@ impl<'a> Delivery<'a> {
         let (reach, list) = (courier.reach, &self.order.statement);
         for &index in wanted {
             note(format_args!("{reach}: ordered to {}", self.describe(courier, index)));
+        }
+        if list.steps.iter().any(|it| it.change == Change::Close) {
+            let period_ms = courier.register.rosters().schedule().period_ms;
+            courier.deadline += Duration::from_millis(Page::EPOCHS * period_ms);
         }
         let mut told_of = Vec::new();
         loop {

@@ -222,6 +222,9 @@ impl Drafter<'_> {
                 let (peer, http) = (peer.clone(), http.clone());
                 vec![Change::Readdress { member: register.key_of(name)?, peer, http }]
             }
+            Action::Set(Change::Close) if register.newest().annex.closed_from.is_some() => {
+                Vec::new()
+            }
             Action::Set(change) => vec![change.clone()],
             Action::Calibrate { station, .. } | Action::Locate { station, .. }
                 if self.is_swapped_out(station) =>
@@ -392,6 +395,7 @@ impl Drafter<'_> {
             (_, Some(_)) if step.conditions.is_guarded => 2,
             (_, Some(_)) => 3,
             (Change::Authority(_), _) => 5,
+            (Change::Close, _) => 6,
             _ => 4,
         });
         self.drop_what_is_done();

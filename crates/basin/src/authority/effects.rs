@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use basin_api::wire::PageJson;
 use basin_protocol::orders::Step;
 use basin_protocol::report::RELEASE_MS;
 use basin_protocol::roster::Change;
-use basin_reading::Member;
+use basin_reading::{Member, SignedPage};
 use futures_util::future::join_all;
 
 use super::patience::{ERASURE_PATIENCE, STRAGGLER_PATIENCE};
@@ -27,6 +28,7 @@ pub async fn see_through(courier: &mut Courier, generations: &[u64]) -> Result<(
                 await_release(courier, generation, &leaver).await?;
                 tell_of_few_parts(courier, generation).await?;
             }
+            Some(Change::Close) => await_the_last_page(courier, generation).await?,
             Some(change) => {
                 for incoming in change.new_stations() {
                     await_share(courier, generation, incoming).await?;
@@ -43,6 +45,28 @@ pub async fn see_through(courier: &mut Courier, generations: &[u64]) -> Result<(
         }
     }
     Ok(())
+}
+
+/// O16: the stations are needed until they have signed it.
+async fn await_the_last_page(courier: &mut Courier, generation: u64) -> Result<()> {
+    let roster = courier.roster(generation)?;
+    let (reach, last) = (courier.reach, roster.from_epoch - 1);
+    loop {
+        let (hearsay, path) = (courier.ask().await?, format!("pages?from={last}&to={last}"));
+        let asked = roster.witnesses.iter().map(|it| courier.get::<Vec<PageJson>>(it, &path));
+        let key = courier.state().founding.and_then(|it| it.group_key());
+        let pages = join_all(asked).await.into_iter().flatten().flatten();
+        let mut signed = pages.map(SignedPage::from);
+        if signed
+            .any(|it| it.page.last_epoch == last && key.is_some_and(|key| it.verify(&key).is_ok()))
+        {
+            note(format_args!(
+                "{reach}: closed. Its last page is signed, and ends with epoch {last}"
+            ));
+            return Ok(());
+        }
+        courier.pause("its last page to be signed", &hearsay).await?;
+    }
 }
 
 async fn await_share(courier: &mut Courier, generation: u64, newcomer: &Member) -> Result<()> {
@@ -98,7 +122,10 @@ pub async fn warn_of_other_reaches(steps: impl Iterator<Item = &Step>, registers
         Change::RemoveWitness(key) => Some(key),
         _ => None,
     }));
-    let lists = |register: &Register, key| register.newest().witness_seat(key).is_some();
+    let lists = |register: &Register, key| {
+        let roster = register.newest();
+        roster.witness_seat(key).is_some() && roster.annex.closed_from.is_none()
+    };
     let concerned = registers.iter().filter(|it| removed.iter().any(|key| lists(it, key)));
     let catch_up = async |known: &Register| {
         let courier = Courier::new(known.clone(), &[], Duration::ZERO).await;

@@ -47,6 +47,7 @@ fn reaches_of(
     if let Some(reach) = request.reach {
         ensure!(!scope.is_empty(), "this basin has no reach {reach}");
     }
+    let is_open = |it: &&Register| it.newest().annex.closed_from.is_none();
     let homes = |name: &str, among: &[ReachId]| {
         let brings_it = |it: &&Request| it.action.newcomer().is_some_and(|it| it.name() == name);
         let joined = earlier.iter().filter(brings_it).filter_map(|it| it.reach);
@@ -64,7 +65,13 @@ fn reaches_of(
     };
     let reaches = match request.action.member() {
         Some(name) => {
-            let reaches = homes(name, &scope)?;
+            let mut reaches = homes(name, &scope)?;
+            // Nor does a closed reach replace or move the witness that it had in common with others.
+            if reaches.len() > 1 {
+                reaches.retain(|reach| {
+                    registers.iter().filter(is_open).any(|it| it.reach() == *reach)
+                });
+            }
             let is_a_station_of = |register: &Register| {
                 register.last_named(name).is_some_and(|it| !register.is_witness(&it.key))
             };
@@ -101,6 +108,10 @@ fn reaches_of(
             && scope.len() > 1 =>
         {
             bail!("a datum or a position is of one reach: give the `reach`")
+        }
+        // A row for every reach is not for those that have closed.
+        None if request.reach.is_none() => {
+            registers.iter().filter(is_open).map(Register::reach).collect()
         }
         None => scope,
     };

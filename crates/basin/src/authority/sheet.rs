@@ -172,11 +172,20 @@ impl<'a> Cells<'a> {
                 station: self.need("name")?.into(),
                 position: position(self.need("value")?)?,
             },
+            "close" => {
+                ensure!(self.unused.contains_key("reach"), "`reach` is missing");
+                ensure!(
+                    self.take("value").map(keyword) == Some(keyword("for-good")),
+                    "a closed reach destroys its key, and can never be opened again. To accept that, give \
+                     the row the `value` for-good"
+                );
+                Action::Set(Change::Close)
+            }
             "retire" => Action::Retire,
             "cancel" => Action::Cancel,
             _ => bail!(
                 "the action {verb:?} is none of swap, rebuild, vacate, add-witness, remove-witness, move, set, \
-                 calibrate, locate, retire and cancel"
+                 calibrate, locate, retire, close and cancel"
             ),
         })
     }

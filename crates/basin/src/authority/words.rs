@@ -46,6 +46,7 @@ pub fn change(register: &Register, list: &List, change: &Change) -> String {
             format!("move {} to {}", name(member), place(peer, http))
         }
         Change::Resize(resize) => resizing::summary(resize),
+        Change::Close => "close the reach".into(),
         Change::Recover(it) => format!("carry out recovery {}", it.number),
         Change::Settings(_) => "change several settings".into(),
         Change::DeltaMs(delta_ms) => format!("set delta_ms to {delta_ms}"),
@@ -114,7 +115,8 @@ fn particulars(
             }));
         }
         Change::Resize(resize) => lines.extend(resizing::particulars(register, list, resize)),
-        Change::Vacate(_) => {
+        Change::Close => lines.push("YOU ACCEPT that its readings end with the running page, and that its key is destroyed for good".into()),
+Change::Vacate(_) => {
             lines.push("its share counts as a liar's until the old shares are erased".into())
         }
         Change::RemoveWitness(_) => {

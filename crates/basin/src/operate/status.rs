@@ -67,12 +67,12 @@ pub async fn run(args: Args) -> Result<()> {
         warn_of_missing_reaches(dir).await;
         Found::in_dir(dir, args.source.reach)?.check()?;
     }
-    let answered = surveys
-        .iter()
-        .any(|survey| survey.views().next().is_some() || !survey.not_serving().is_empty());
+    let answered = surveys.iter().any(|survey| {
+        survey.has_closed() || survey.views().next().is_some() || !survey.not_serving().is_empty()
+    });
     ensure!(answered, "no server answers: is the basin up?");
     // A program that asks for JSON reads each reach's state from that.
-    let stopped = surveys.iter().filter(|it| {
+    let stopped = surveys.iter().filter(|it| !it.has_closed()).filter(|it| {
         [NOT_SIGNING, NO_WITNESS].contains(&&*it.row().state) || it.views().next().is_none()
     });
     let stopped = Vec::from_iter(stopped.map(|it| it.reach.id.to_string()));
@@ -210,7 +210,8 @@ impl Survey {
         let is_seated = |server: &&Server| {
             let is_member =
                 |roster: &Arc<Roster>| roster.members().any(|it| it.name == server.name);
-            server.is(Role::Relay) || roster.as_ref().is_none_or(is_member)
+            server.is(Role::Relay)
+                || roster.as_ref().is_none_or(|it| is_member(it) && it.annex.closed_from.is_none())
         };
         let taken_ms = now_ms();
         let ask =
@@ -326,7 +327,7 @@ impl Survey {
             roster.is_none_or(|it| it.stations.iter().any(|station| station.key == grade.key))
         };
         let grades = self.page.iter().flat_map(|page| &page.scorecard.stations);
-        grades.filter(is_seated).filter_map(swap_of).collect()
+        grades.filter(is_seated).filter(|_| !self.has_closed()).filter_map(swap_of).collect()
     }
 
     fn swaps_table(&self) -> String {
@@ -369,10 +370,15 @@ impl Survey {
         self.views().filter_map(|(_, view)| self.verified(view)).max_by_key(|it| it.epoch)
     }
 
+    fn has_closed(&self) -> bool {
+        self.roster.as_ref().is_some_and(|it| it.annex.closed_from.is_some())
+    }
+
     fn row(&self) -> Row {
         let views: Vec<_> = self.counted().map(|(_, view)| view).collect();
         let latest = self.latest();
         let state = match latest {
+            _ if self.has_closed() => "closed",
             _ if views.is_empty() && !self.not_serving().is_empty() => "not served",
             _ if views.is_empty() => "no server answers",
             None if self.roster.is_some() && !self.hears_a_witness() => NO_WITNESS,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use basin_reading::{Epoch, Member, NodeKey, Roster};
+use basin_reading::{Epoch, Member, NodeKey, Page, Roster};
 
 use super::readiness::needs_word_of;
 use crate::consensus::round_ms;
@@ -94,7 +94,7 @@ impl Review<'_> {
         let by_author = BTreeMap::from_iter(needed.map(|it| (it.statement.author, *it)));
         Some(Enactment {
             roster: crate::roster::digest(&self.next_roster(step).ok()?),
-            from_epoch: self.date(),
+            from_epoch: self.date_of(step),
             change: step.change.clone(),
             warrant: list.warrant(index)?,
             ready: by_author.into_values().collect(),
@@ -113,8 +113,20 @@ impl Review<'_> {
         first.max(roster.from_epoch.saturating_add(1))
     }
 
+    /// A reach closes where a page ends, so that pages prove all of its history complete (O16).
+    fn date_of(&self, step: &Step) -> Epoch {
+        match (&step.change, self.state.first_unpaged()) {
+            (Change::Close, Some(first)) => {
+                first + self.date().saturating_sub(first).max(1).next_multiple_of(Page::EPOCHS)
+            }
+            _ => self.date(),
+        }
+    }
+
     pub(super) fn next_roster(&self, step: &Step) -> Result<Roster, BadRoster> {
-        step.apply(self.rosters.newest(), self.date(), |it| self.rosters.last_listing(it).is_some())
+        step.apply(self.rosters.newest(), self.date_of(step), |it| {
+            self.rosters.last_listing(it).is_some()
+        })
     }
 
     fn is_live(&self) -> bool {
@@ -187,8 +199,8 @@ impl Review<'_> {
     fn judge(&self, step: &Step, next: &Roster) -> Result<(), Wait> {
         let roster = self.rosters.newest();
         // A waiver names the charter's stations, and is signed by the charter's authority (K2).
-        let outdates_waivers =
-            step.change.changes_a_station() || matches!(step.change, Change::Authority(_));
+        let outdates_waivers = step.change.changes_a_station()
+            || matches!(step.change, Change::Authority(_) | Change::Close);
         wait_unless(!outdates_waivers || self.state.founding.is_some(), || Wait::Founding)?;
         let heard = self.log.heard_of_the_lost(self.rosters, step);
         let heard = names(heard.iter().filter_map(|it| Some(self.rosters.last_listing(it)?.1)));

@@ -8,6 +8,8 @@ use std::collections::BTreeSet;
 use basin_reading::NodeKey;
 
 use super::record::State;
+use super::{Log, label};
+use crate::machine::Action;
 use crate::roster::KnownRoster;
 use crate::seats::Seats;
 
@@ -23,6 +25,15 @@ impl Support {
     /// Whether the earlier sharings may be erased, if the operator gives up these stations.
     pub fn is_enough(&self, without: &BTreeSet<NodeKey>) -> bool {
         self.can_sign && self.missing.iter().all(|station| without.contains(station))
+    }
+}
+
+impl Log {
+    /// O16: the reach has closed, so nobody may ever get a share back.
+    pub fn erase_every_part(&mut self) -> Vec<Action> {
+        let parts = Vec::from_iter(self.board.names().filter(|it| it.0.part().is_some()).copied());
+        parts.iter().for_each(|it| self.board.remove(it));
+        parts.iter().map(|it| Action::Erase(label(it))).collect()
     }
 }
 

@@ -95,7 +95,7 @@ impl Step {
     /// Steps for these changes to `roster`, in which each follows those that it depends on.
     ///
     /// Changes of witnesses keep their order, and a removal states how many must remain. So do changes
-    /// that concern one member or one setting. A new key ends the list, and so follows everything.
+    /// that concern one member or one setting. A new key or a closing ends the list, and so follows everything.
     pub fn sequence(roster: &Roster, changes: impl IntoIterator<Item = Change>) -> Vec<Self> {
         let (mut steps, mut witnesses) = (Vec::<Self>::new(), roster.witnesses.len());
         for change in changes {
@@ -191,7 +191,7 @@ fn depends_on(later: &Change, earlier: &Change) -> bool {
     let sets_a_datum = later.calibration().is_some_and(|it| it.datum.is_some());
     let seats_some = |it: &Change| it.swap().is_some() || it.resize().is_some();
     let resizes = later.resize().or(earlier.resize()).is_some();
-    matches!(later, Change::Authority(_))
+    matches!(later, Change::Authority(_) | Change::Close)
 || (resizes && seats_some(later) && seats_some(earlier))
         // A newcomer's table is on the scale that the steps before its swap have made.
         || (seats_some(later) && earlier.calibration().is_some())

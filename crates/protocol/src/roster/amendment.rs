@@ -99,6 +99,8 @@ pub enum Change {
         bequest: Bequest,
     },
     Resize(Box<Resize>),
+    /// The reach ends with the epoch before this roster's date (O16).
+    Close,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -181,6 +183,8 @@ pub enum BadRoster {
     OtherDatum(String),
     #[error("it would leave {made} stations, but was ordered for {ordered}")]
     OtherSize { ordered: usize, made: usize },
+    #[error("the reach is closed, and that cannot be undone")]
+    Closed,
 }
 
 /// What every roster must satisfy, the charter included.
@@ -268,6 +272,10 @@ impl Change {
         if from_epoch <= previous.from_epoch {
             return Err(BadRoster::Date(previous.from_epoch));
         }
+        // Its last page may still need a recovery.
+        if previous.annex.closed_from.is_some() && !matches!(self, Self::Recover(_)) {
+            return Err(BadRoster::Closed);
+        }
         let mut next = previous.clone();
         next.generation += 1;
         next.previous = digest(previous).0;
@@ -317,6 +325,7 @@ impl Change {
             }
             Self::Recalibrate(calibration) => calibration.apply(&mut next)?,
             Self::Resize(resize) => resize.apply(&mut next)?,
+            Self::Close => next.annex.closed_from = Some(from_epoch),
         }
         check(&next).map(|()| next)
     }

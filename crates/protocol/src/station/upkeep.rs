@@ -26,6 +26,15 @@ impl Station {
         self.wipes.wake_at_ms(delta_ms)
     }
 
+    /// It has no epochs to give way to, and gets no readings until it is gone.
+    pub fn release(&mut self) -> Vec<Action> {
+        self.is_released = true;
+        let notice =
+            Action::Notice(Severity::Info, "has left the reach, and holds no share".into());
+        let erased = self.wipes.all().chain(self.holder.erase_all());
+        erased.chain([notice, Action::DestroyIdentity]).collect()
+    }
+
     pub fn upkeep(&mut self, view: View) -> Vec<Effect> {
         let (now_ms, rosters, log) = (view.now.unix_ms, &view.known.rosters, &view.known.log);
         let others = self.holder.erase(log).into_iter().filter_map(|it| self.wipes.defer(it));
@@ -34,15 +43,9 @@ impl Station {
         let wipes = self.wipes.due(now_ms, rosters.newest().delta_ms());
         effects.extend(wipes.into_iter().map(Effect::Act));
         if !self.is_released && self.holder.is_released(now_ms, rosters, log) {
-            self.is_released = true;
-            // It has no epochs to give way to, and gets no readings until it is gone.
-            effects.extend(self.wipes.all().map(Effect::Act));
-            let notice =
-                Action::Notice(Severity::Info, "has left the reach, and holds no share".into());
-            let actions =
-                self.holder.erase_keys().into_iter().chain([notice, Action::DestroyIdentity]);
-            effects.extend(actions.map(Effect::Act));
+            effects.extend(self.release().into_iter().map(Effect::Act));
         }
+
         if self.is_released
             || !view.known.recovery.greeting.has_heard_witnesses(rosters.in_force(now_ms))
         {

@@ -146,7 +146,8 @@ impl Watcher {
         });
         common.read_up_to(settings, archive, latest);
         // While readings come they date the renewals, so that the relays' clocks need not agree.
-        let is_silent = uptime_ms > self.news_ms + stale_ms;
+        // A closed reach will never end its last warning, so that is left to expire.
+        let is_silent = uptime_ms > self.news_ms + stale_ms && !archive.has_closed();
         if !is_silent {
             at.clock_ms = now_ms;
         }

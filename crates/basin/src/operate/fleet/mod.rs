@@ -70,18 +70,24 @@ pub async fn run(args: Args) -> Result<()> {
         false => say(terminal::text(&views, args.reach.is_some())),
     };
     found.check()?;
-    ensure!(views.iter().any(ReachView::is_answered), "no witness answers: is the basin up?");
+    ensure!(
+        views.is_empty() || views.iter().any(ReachView::is_answered),
+        "no witness answers: is the basin up?"
+    );
     let failing = views.iter().filter(|it| !it.is_safe()).map(|it| it.reach.to_string());
     let failing = Vec::from_iter(failing.chain(relays.unable_to_warn()));
     ensure!(!args.check || failing.is_empty(), "the check fails for {}", words::list(&failing));
     said
 }
 
-/// Each reach's health, worst first. It adds the later rosters that it learns to `reaches`.
+/// Each open reach's health, worst first. It adds the later rosters that it learns to `reaches`.
 pub async fn survey(reaches: &mut [Rosters]) -> Vec<ReachView> {
     let (answers, now_ms) = (ask::all(reaches).await, now_ms());
-    let views =
-        reaches.iter().zip(answers).map(|(it, answers)| (it, ReachView::of(it, answers, now_ms)));
+    let open = reaches
+        .iter()
+        .zip(answers)
+        .filter(|(it, _)| it.in_force(now_ms).annex.closed_from.is_none());
+    let views = open.map(|(it, answers)| (it, ReachView::of(it, answers, now_ms)));
     let views = Vec::from_iter(views.map(|(rosters, view)| with_the_river(rosters, view, now_ms)));
     let mut views: Vec<_> = stream::iter(views).buffered(REACHES_AT_ONCE).collect().await;
     views.sort_by_key(ReachView::rank);

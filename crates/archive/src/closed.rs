@@ -1,0 +1,36 @@
+//! A closed reach has no further epochs, so a server awaits none, and needs no witness to serve the rest (O16).
+
+use basin_reading::Epoch;
+
+use crate::Archive;
+use crate::present::Confirmed;
+
+impl Archive {
+    /// The first epoch that the reach never has, once its closing is enacted.
+    pub fn closed_from(&self) -> Option<Epoch> {
+        self.roster_at(Epoch::MAX)?.annex.closed_from
+    }
+
+    /// The epoch of this time, which stops at the closing.
+    pub fn epoch_at(&self, time_ms: u64) -> Epoch {
+        self.schedule().epoch_at(time_ms).min(self.closed_from().unwrap_or(Epoch::MAX))
+    }
+
+    pub fn has_closed(&self) -> bool {
+        self.closed_from().is_some_and(|it| self.schedule().tick_ms(it) <= self.present_ms())
+    }
+
+    /// Whether it holds the last page. That proves that there is no news, whatever any clock says.
+    pub fn is_final(&self) -> bool {
+        self.closed_from()
+            .is_some_and(|end| self.newest_page().is_some_and(|it| it.page.last_epoch + 1 >= end))
+    }
+
+    /// What the witnesses would confirm for ever.
+    pub(crate) fn confirmed_for_good(&self) -> Option<Confirmed> {
+        let (first_open, roster) =
+            (self.closed_from().filter(|_| self.is_final())?, self.roster_at(Epoch::MAX)?);
+        let time_ms = self.present_ms();
+        Some(Confirmed { roster, time_ms, clocks_ms: Vec::new(), first_open, is_complete: true })
+    }
+}
