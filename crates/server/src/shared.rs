@@ -43,7 +43,8 @@ struct Built {
     status: StatusCode,
     headers: HeaderMap,
     plain: Bytes,
-    gzipped: Bytes,
+    /// `None` if no client has asked for this version in that form.
+    gzipped: Option<Bytes>,
 }
 
 #[derive(Clone)]
@@ -51,7 +52,7 @@ struct ByLength;
 
 impl Weighter<String, Arc<Built>> for ByLength {
     fn weight(&self, _: &String, built: &Arc<Built>) -> u64 {
-        (built.plain.len() + built.gzipped.len()) as u64
+        (built.plain.len() + built.gzipped.as_ref().map_or(0, Bytes::len)) as u64
     }
 }
 
@@ -90,16 +91,24 @@ impl SharedAnswers {
         Self { kept: kept.into(), memory: AnswerMemory::new(limits) }
     }
 
-    async fn build(&self, version: u64, build: impl Fn() -> Answer) -> Result<Arc<Built>, Refusal> {
+    async fn build(
+        &self,
+        version: u64,
+        with_gzip: bool,
+        build: impl Fn() -> Answer,
+    ) -> Result<Arc<Built>, Refusal> {
         let failed = |error: String| Refusal::new(StatusCode::INTERNAL_SERVER_ERROR, error);
         let begun = Instant::now();
         let (mut head, body) = build()?.into_parts();
         head.headers.insert(VARY, HeaderValue::from_static("accept-encoding"));
         let plain = to_bytes(body, usize::MAX).await.map_err(|it| failed(it.to_string()))?;
-        let (mut encoder, mut gzipped) =
-            (GzEncoder::new(&plain[..], Compression::default()), vec![]);
-        encoder.read_to_end(&mut gzipped).map_err(|it| failed(it.to_string()))?;
-        let (plain, gzipped) = (self.count(&plain)?, self.count(&gzipped)?);
+        let compress = || {
+            let (mut encoder, mut gzipped) =
+                (GzEncoder::new(&plain[..], Compression::default()), vec![]);
+            encoder.read_to_end(&mut gzipped).map_err(|it| failed(it.to_string()))?;
+            self.count(&gzipped)
+        };
+        let (gzipped, plain) = (with_gzip.then(compress).transpose()?, self.count(&plain)?);
         Ok(Built { version, begun, status: head.status, headers: head.headers, plain, gzipped }
             .into())
     }
@@ -151,11 +160,14 @@ impl Sharing {
         let mut hasher = DefaultHasher::new();
         version.hash(&mut hasher);
         let (version, asked, kept) = (hasher.finish(), Instant::now(), &self.answers.kept);
-        let is_fresh = |it: &Arc<Built>| it.version == version || it.begun > asked;
+        let is_fresh = |it: &Arc<Built>| {
+            (it.version == version || it.begun > asked)
+                && (it.gzipped.is_some() || !self.takes_gzip)
+        };
         let built = loop {
             let build_aside = async {
                 self.progress.move_aside().await;
-                self.answers.build(version, &build).await
+                self.answers.build(version, self.takes_gzip, &build).await
             };
             let built = kept.get_or_insert_async(name, build_aside).await?;
             if is_fresh(&built) {
@@ -164,7 +176,8 @@ impl Sharing {
             kept.remove_if(name, |it| !is_fresh(it));
         };
         let coding = self.takes_gzip.then_some([(CONTENT_ENCODING, "gzip")]);
-        let body = if self.takes_gzip { &built.gzipped } else { &built.plain }.clone();
+        let body =
+            built.gzipped.as_ref().filter(|_| self.takes_gzip).unwrap_or(&built.plain).clone();
         let head = (built.headers.clone(), coding, axum::Extension(IsShared));
         Ok((built.status, head, body).into_response())
     }
@@ -173,6 +186,22 @@ impl Sharing {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn an_answer_is_compressed_once_a_client_asks_for_that_and_then_serves_both_kinds() {
+        let (answers, builds) = (SharedAnswers::new(Limits::LOCAL), std::cell::Cell::new(0));
+        let build = || {
+            builds.set(builds.get() + 1);
+            Ok("level".into_response())
+        };
+        for (takes_gzip, built) in [(false, 1), (false, 1), (true, 2), (false, 2), (true, 2)] {
+            let sharing =
+                Sharing { answers: answers.clone(), takes_gzip, progress: Progress::default() };
+            let answer = sharing.answer("a", 1, build).await.ok().expect("an answer");
+            let body = to_bytes(answer.into_body(), usize::MAX).await.expect("a body");
+            assert_eq!((body == "level", builds.get()), (!takes_gzip, built));
+        }
+    }
 
     #[test]
     fn gzip_is_taken_however_it_is_spelt_unless_its_weight_is_zero() {
