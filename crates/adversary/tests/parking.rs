@@ -171,8 +171,7 @@ fn l3_a_flood_shows_in_readings_in_brackets_and_in_a_parked_reach_but_liars_can_
 }
 
 #[test]
-#[should_panic(expected = "the flood is not seen")]
-fn known_issue_a_flood_is_seen_though_the_parked_stations_have_restarted() {
+fn l3_a_flood_is_seen_though_the_parked_stations_have_restarted() {
     let (mut world, witnesses) = calm_world();
     park(&mut world, &witnesses);
     set_gauges(&mut world, 0..7, 4000);
@@ -180,4 +179,17 @@ fn known_issue_a_flood_is_seen_though_the_parked_stations_have_restarted() {
     world.run_epochs(6);
     assert!(world.outlook(0).is_parked);
     assert!(world.outlook(witnesses[0]).is_in_flood, "the flood is not seen");
+}
+
+#[test]
+fn l2_no_witness_is_called_absent_for_having_parked_the_reach() {
+    let (mut world, witnesses) = calm_world();
+    park(&mut world, &witnesses[..2]);
+    world.run_epochs(12);
+    assert!(!witnesses.iter().any(|id| world.warns(*id, "Start those witnesses")));
+    wake(&mut world, &witnesses[..2]);
+    world.run_epochs(2);
+    witnesses[..2].iter().for_each(|id| world.crash(*id));
+    world.run_epochs(12);
+    assert!(world.warns(witnesses[2], "Start those witnesses"));
 }

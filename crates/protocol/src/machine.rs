@@ -76,8 +76,8 @@ pub struct Outlook {
     /// This witness has parked the reach, or so many of this station's have that it cannot sign.
     pub is_parked: bool,
     pub is_in_flood: bool,
-    /// The last epoch, or the open one, had its reading in time.
-    pub is_on_time: bool,
+    /// The last epoch, or the open one, had its reading in time. `None` while too few witnesses serve.
+    pub is_on_time: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use basin_reading::{Epoch, Signature};
+use basin_reading::{Epoch, Scale, Signature};
 use serde::de::DeserializeOwned;
 
 use crate::agreement::{Accounts, Proposal};
@@ -38,6 +38,7 @@ pub const KINDS: &[(&str, Decodes)] = &[
     ("countersigned", is::<Countersigned>),
     ("decides", is::<BTreeMap<Epoch, i32>>),
     ("erasure", is::<Erasure>),
+    ("flood-base", is::<(Epoch, Scale, i64)>),
     ("lock-epochs-", is::<Lock<Verdict>>),
     ("lock-log-", is::<Lock<Record>>),
     ("lock-tentative-epochs-", is::<Lock<Verdict>>),

@@ -1,11 +1,12 @@
 //! An overloaded witness parks whole reaches, so that the rest stay on time (L2, L3).
 //!
 //! An epoch that is begun and not signed costs as much as one that is signed, so serving every reach a little
-//! would serve none. `places` says how many reaches the witness can serve, and `order` which. Neither owns a
+//! would serve none. `cpu` and `delays` say how many reaches the witness can serve, and `order` which. None owns a
 //! clock. This module gathers what they go by, and each reach's `seat` acts on the result.
 
+mod cpu;
+mod delays;
 mod order;
-mod places;
 mod seat;
 #[cfg(test)]
 mod tests;
@@ -19,13 +20,20 @@ use basin_reading::ReachId;
 use basin_reading::warning::Means;
 use tracing::{debug, info, warn};
 
+use self::cpu::{Cpu, Load};
+use self::delays::{Delayed, Results};
 use self::order::{Claim, Service};
-use self::places::{DIRE, Load, Places};
 pub use self::seat::{Delays, Seat};
 use crate::mail::Ringer;
 use crate::pool::{Id, Scheduler};
 use crate::{WitnessConfig, clock, lock};
 
+const REVIEWS_IN_A_PERIOD: u32 = 4;
+/// With no more reaches than this, a delay says too little of the load.
+const FEW_REACHES: usize = 4;
+const LEAST_PLACES: f64 = 2.0;
+/// Threads that are at work for this part of the time have no rest. Bulk work may take an eighth besides (L1).
+const RESTLESS: f64 = 0.8;
 /// Any machine has delays of this length, however small Δ is.
 const LEAST_LIMIT: Duration = Duration::from_millis(75);
 
@@ -41,24 +49,25 @@ pub struct Parking {
 
 #[derive(Default)]
 struct State {
-    places: Places,
+    cpu: Cpu,
+    delayed: Delayed,
     reaches: BTreeMap<ReachId, Entry>,
-    /// From the served reaches, since the last review.
+    /// From the served reaches, since they were last judged.
     samples: Vec<Sample>,
-    /// The last that were enough to judge by.
-    judged: Vec<Sample>,
+    judged_at: Option<Instant>,
     /// Of the last reach to report. A witness's reaches have the same, as a rule.
     period: Duration,
     delta: Duration,
-    reviewed_at: Option<Instant>,
-    /// By the process, as of then.
-    cpu_used: Duration,
+    /// When, and the CPU time that the process had used by then.
+    reviewed: Option<(Instant, Duration)>,
     short_of: Option<Means>,
 }
 
 struct Entry {
     id: Id,
     is_in_flood: bool,
+    is_stuck: bool,
+    is_parked: bool,
     ruling: Arc<Mutex<Ruling>>,
     ringer: Ringer,
 }
@@ -83,7 +92,7 @@ impl Parking {
         })
     }
 
-    /// Any turn calls this, and the first one in each half of a period does the work, or sooner if it is dire.
+    /// Any turn calls this, and the first one after a review is due does the work.
     pub fn review(&self, scheduler: &Scheduler) {
         let now_ms = self.started.elapsed().as_millis() as u64;
         let due_ms = self.review_at_ms.load(Relaxed);
@@ -91,44 +100,38 @@ impl Parking {
             return;
         }
         let (state, now) = (&mut *lock(&self.state), Instant::now());
-        let step = (state.period / 2).max(Duration::from_millis(100));
-        self.review_at_ms.store(now_ms + step.as_millis() as u64 / 5, Relaxed);
-        let passed = state.reviewed_at.map_or(step, |at| now - at);
-        // Peers hang up on a witness that is four seconds behind, and dialling them again is dear.
-        let is_dire = passed >= step / 3
-            && scheduler.count_waiting_since(now - state.wait_limit().mul_f64(DIRE)) > 0;
-        if passed < step && !is_dire {
-            return;
-        }
-        state.reviewed_at = Some(now);
+        let step = (state.period / REVIEWS_IN_A_PERIOD).max(Duration::from_millis(100));
+        let kept_waiting = scheduler.count_waiting_since(now - step);
+        state.measure(scheduler, kept_waiting, now);
+        // Stations hang up on a witness that is four seconds behind, and then cannot be told of a parking.
+        let pause = if state.cpu.has_just_fallen_behind() { step / 3 } else { step };
+        self.review_at_ms.store(now_ms + pause.as_millis() as u64, Relaxed);
+
         let claim = |(reach, entry): (&ReachId, &Entry)| match entry.is_in_flood {
             true => (Claim::Flood, *reach),
             false if self.feeding_dams.contains(reach) => (Claim::Dam, *reach),
+            false if entry.is_stuck => (Claim::Stuck, *reach),
             false => (Claim::None, *reach),
         };
         let mut reaches = Vec::from_iter(state.reaches.iter().map(claim));
-        let load = state.load(scheduler, passed);
-        // A witness that was itself stopped has learned nothing of its load.
-        if passed < 4 * step && !reaches.is_empty() {
-            let first = reaches.iter().filter(|it| it.0 < Claim::None).count();
-            state.places.review(load, reaches.len(), order::places_for(first));
-        }
-        let limits =
-            state.places.limit().into_iter().chain(self.most_places.zip(Some(Means::Places)));
+        let measured = [state.cpu.places().zip(Some(Means::Cpu)), state.delayed.places()];
+        let measured = measured.into_iter().flatten().filter(|_| reaches.len() > FEW_REACHES);
+        let limits = measured.chain(self.most_places.zip(Some(Means::Places)));
         let (places, short_of) =
             limits.min_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or((f64::MAX, Means::Places));
-        let (served, rest) = order::assign(places, &mut reaches);
-        let claims = reaches.partition_point(|it| it.0 < Claim::None).min(served);
+        let (always, rest) = order::assign(places, &mut reaches);
+        debug!(places, always, ?rest, "reviewed the places");
+        state.tell_the_operator((always < reaches.len()).then_some(short_of));
+
+        let claims = reaches.partition_point(|it| it.0 < Claim::None).min(always);
         // Those that are not always served are in a turn, or have still to say that they are parked.
-        let ranked = [&reaches[..claims], &reaches[served..], &reaches[claims..served]];
-        let is_behind = scheduler.count_waiting_since(now - state.period / 4) > 0;
-        let favoured = if is_behind { reaches.len() } else { claims };
+        let ranked = [&reaches[..claims], &reaches[always..], &reaches[claims..always]];
+        let favoured =
+            if kept_waiting > 0 || state.cpu.stays_behind() { reaches.len() } else { claims };
         scheduler.rank(ranked.into_iter().flatten().map(|it| state.reaches[&it.1].id), favoured);
-        debug!(?load, places, served, ?rest, "reviewed the load");
-        state.tell_the_operator((served < reaches.len()).then_some(short_of));
         for (at, (_, reach)) in reaches.iter().enumerate() {
             let (entry, service) =
-                (&state.reaches[reach], if at < served { Service::Always } else { rest });
+                (&state.reaches[reach], if at < always { Service::Always } else { rest });
             let (before, _) = std::mem::replace(&mut *lock(&entry.ruling), (service, short_of));
             if (before == Service::Always) != (service == Service::Always) {
                 entry.ringer.ring();
@@ -138,53 +141,63 @@ impl Parking {
 }
 
 impl State {
+    fn measure(&mut self, scheduler: &Scheduler, kept_waiting: usize, now: Instant) {
+        let (usage, used) = (scheduler.take_usage(), clock::process_time());
+        let before = self.reviewed.replace((now, used));
+        let Some((then, used_before)) = before.filter(|_| !self.reaches.is_empty()) else { return };
+        let passed = now - then;
+        let served = self.reaches.values().filter(|it| !it.is_parked).count();
+        let busy_threads = usage.busy.div_duration_f64(passed);
+        let is_restless = busy_threads > RESTLESS * f64::from(scheduler.threads);
+        let load = Load {
+            is_behind: kept_waiting > 0 || is_restless && usage.mean_wait() > self.wait_limit(),
+            cores: used.saturating_sub(used_before).div_duration_f64(passed),
+            busy_threads,
+            kept_up: served.saturating_sub(kept_waiting) as f64,
+        };
+        debug!(?load, "measured the load");
+        // A witness that was itself stopped has learned nothing of its load.
+        if passed < self.period.max(Duration::from_secs(1)) {
+            self.cpu.review(load, self.reaches.len());
+        }
+        // A wait for a thread lengthens the other delays, and witnesses of one size run short together.
+        if is_restless || self.cpu.was_lately_behind() || self.cpu.places().is_some() {
+            self.samples.clear();
+            self.delayed = Delayed::default();
+        } else if self.judged_at.is_none_or(|at| at + self.period <= now) && self.samples.len() > 1
+        {
+            self.judged_at = Some(now);
+            let results = self.take_results(served);
+            debug!(?results, "judged the link and the disk");
+            self.delayed.review(results, self.reaches.len());
+        }
+    }
+
     /// The medians leave out a reach whose own files or peers are slow.
-    fn load(&mut self, scheduler: &Scheduler, passed: Duration) -> Load {
-        self.renew_the_samples();
-        let (samples, usage) = (&self.judged, scheduler.take_usage());
+    fn take_results(&mut self, served: usize) -> Results {
+        let samples = std::mem::take(&mut self.samples);
         let median = |delay: fn(&Delays) -> Option<Duration>| {
             let mut all = Vec::from_iter(samples.iter().filter_map(|it| delay(&it.delays)));
             all.sort_unstable();
             all.get(all.len().saturating_sub(1) / 2).copied().unwrap_or_default()
         };
-        let delays = [
-            (Means::Link, median(|it| it.link), self.wait_limit()),
-            (Means::Disk, median(|it| it.disk), self.period / 10),
-            (Means::Cpu, usage.mean_wait(), self.wait_limit()),
-        ];
-        let [link, disk, cpu] = delays
-            .map(|(means, delay, limit)| (means, delay.div_duration_f64(limit.max(LEAST_LIMIT))));
-        // A wait for a thread lengthens the other two delays, which say more only if they are far longer.
-        let other = if link.1 > disk.1 { link } else { disk };
-        let (short_of, pressure) = if other.1 > 4.0 * cpu.1 { other } else { cpu };
-        let busy = usage.busy.div_duration_f64(passed * scheduler.threads);
-        let cpu_before = std::mem::replace(&mut self.cpu_used, clock::process_time());
+        let (disk, link) = (median(|it| it.disk), median(|it| it.link));
+        debug!(?disk, ?link, "measured the delays");
+        let is_disk_slow = disk > LEAST_LIMIT.max(self.period / 10);
         let count = |kind| samples.iter().filter(|it| it.is_on_time == Some(kind)).count();
         let (late, on_time) = (count(false), count(true));
-        Load {
-            pressure,
-            // So does a peer's, and witnesses of one size run short together.
-            short_of: if busy > 0.5 && short_of == Means::Link { Means::Cpu } else { short_of },
-            busy,
-            cores: self.cpu_used.saturating_sub(cpu_before).div_duration_f64(passed),
+        Results {
+            slow: is_disk_slow
+                .then_some(Means::Disk)
+                .or((link > self.wait_limit()).then_some(Means::Link)),
+            served: served as f64,
             // A deep overload can cut every station off.
-            late: match late + on_time {
-                0 => u8::from(!samples.is_empty()).into(),
-                all => late as f64 / all as f64,
-            },
+            late: if late + on_time == 0 { 1.0 } else { late as f64 / (late + on_time) as f64 },
         }
     }
 
     fn wait_limit(&self) -> Duration {
         (self.delta / 2).max(LEAST_LIMIT)
-    }
-
-    /// Too few say nothing, and the last stand meanwhile: a delay has not ended because few reaches are served.
-    fn renew_the_samples(&mut self) {
-        const FEWEST: usize = 3;
-        if self.samples.len() >= FEWEST {
-            self.judged = std::mem::take(&mut self.samples);
-        }
     }
 
     fn tell_the_operator(&mut self, short_of: Option<Means>) {

@@ -19,6 +19,8 @@ pub enum Claim {
     Flood,
     Dam,
     None,
+    /// It has been served and has not signed, so its place would do another more good.
+    Stuck,
 }
 
 /// How much of the time a witness serves a reach.
@@ -38,11 +40,6 @@ impl Service {
         count % CYCLE_EPOCHS < TURN_EPOCHS
             && ((count / CYCLE_EPOCHS) as u16).reverse_bits() <= share
     }
-}
-
-/// The fewest places with which these reaches are all served.
-pub fn places_for(reaches: usize) -> f64 {
-    reaches as f64 / (1.0 - LEAST_FOR_TURNS)
 }
 
 /// Sorts the reaches into the order of service. Returns how many are always served, and what the rest get.

@@ -17,6 +17,9 @@ use crate::pool::Id;
 /// A parked reach looks so many epochs ahead for its turn. It then has a turn on a thread anyway.
 const LOOK_AHEAD_EPOCHS: u64 = 12;
 
+/// A reach is stuck after so many late epochs in a row.
+const STUCK_EPOCHS: u32 = 3;
+
 /// A served reach's own, as of the middle of an epoch.
 #[derive(Clone, Copy)]
 pub struct Delays {
@@ -38,8 +41,12 @@ pub struct Seat {
     /// Why, and from which epoch on.
     parked: Option<(Means, Epoch)>,
     parked_epochs: u64,
-    /// Since its last report.
+    /// It is parked until the next tick.
+    pub is_about_to_wake: bool,
+    /// Since its last report, it has been parked here or at too many others.
     has_woken: bool,
+    /// In a row, of those in which it was served.
+    late_epochs: u32,
 }
 
 impl Seat {
@@ -47,7 +54,7 @@ impl Seat {
         let (reach, schedule) = (archive.reach(), archive.schedule());
         let (parking, ringer) = (Arc::clone(parking), ringer.clone());
         let ruling = Arc::new(Mutex::new((Service::Always, Means::Places)));
-        let (is_in_flood, parked, parked_epochs, has_woken) = Default::default();
+        let (is_in_flood, parked, parked_epochs, has_woken, late_epochs) = Default::default();
         Self {
             parking,
             reach,
@@ -59,6 +66,8 @@ impl Seat {
             parked,
             parked_epochs,
             has_woken,
+            late_epochs,
+            is_about_to_wake: false,
         }
     }
 
@@ -73,16 +82,23 @@ impl Seat {
 
     /// Once an epoch. A reach that has no key yet never calls this, and so is never parked.
     pub fn report(&mut self, outlook: Outlook, is_dark: bool, delays: Delays, delta: Duration) {
-        self.is_in_flood = outlook.is_in_flood;
+        let (is_parked, is_in_flood) = (self.parked.is_some(), outlook.is_in_flood);
+        let is_on_time = outlook.is_on_time.filter(|_| !is_parked);
+        // The epoch before a waking was parked.
+        let has_woken = std::mem::replace(&mut self.has_woken, is_on_time.is_none());
+        let is_on_time = is_on_time.filter(|it| *it || !has_woken);
+        self.late_epochs = is_on_time
+            .map_or(self.late_epochs, |it| if it { 0 } else { self.late_epochs.saturating_add(1) });
+        let (id, is_stuck) = (self.id, self.late_epochs >= STUCK_EPOCHS);
         let (ruling, ringer) = (Arc::clone(&self.ruling), self.ringer.clone());
+        self.is_in_flood = is_in_flood;
         let mut state = lock(&self.parking.state);
         (state.period, state.delta) = (Duration::from_millis(self.schedule.period_ms), delta);
-        let entry = Entry { id: self.id, is_in_flood: self.is_in_flood, ruling, ringer };
+        let entry = Entry { id, is_in_flood, is_stuck, is_parked, ruling, ringer };
         state.reaches.insert(self.reach, entry);
-        if self.parked.is_none() {
-            // The epoch before a waking was parked, and a dark reach is late at any load.
-            let is_excused = std::mem::take(&mut self.has_woken) || is_dark;
-            let is_on_time = Some(outlook.is_on_time).filter(|it| *it || !is_excused);
+        if !is_parked {
+            // A stuck reach, or a dark one, would be late at any load.
+            let is_on_time = is_on_time.filter(|it| *it || !is_stuck && !is_dark);
             state.samples.push(Sample { delays, is_on_time });
         }
     }
@@ -108,15 +124,21 @@ impl Seat {
             true => schedule.deadline_ms(open),
             false => schedule.deadline_ms(open) - schedule.period_ms / 8,
         };
-        let may_wake = now_ms < schedule.tick_ms(open) + schedule.period_ms / 8;
+        let may_wake = now_ms < schedule.tick_ms(open) + schedule.period_ms / 4;
         let is_parked = !(covers(open) && now_ms < ends_ms && (self.parked.is_none() || may_wake));
         let next = (open + 1..open + LOOK_AHEAD_EPOCHS).find(|it| covers(*it));
         let wakes_ms = schedule.tick_ms(next.unwrap_or(open + LOOK_AHEAD_EPOCHS));
+        let is_about_to_wake = is_parked && covers(open + 1);
+        // A turn on a thread in the epoch before lets it see that.
+        let wakes_ms = wakes_ms - if is_about_to_wake { 0 } else { schedule.period_ms / 2 };
+        self.is_about_to_wake = is_about_to_wake;
         let is_news = self.parked.is_some() != is_parked;
         if is_news {
-            self.has_woken = !is_parked;
+            self.has_woken = true;
             self.parked_epochs = self.parked_epochs(now_ms);
             self.parked = is_parked.then_some((short_of, open + 1));
+            let mut state = lock(&self.parking.state);
+            state.reaches.entry(self.reach).and_modify(|it| it.is_parked = is_parked);
         }
         (is_news.then_some(is_parked), if is_parked { wakes_ms } else { ends_ms })
     }

@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use basin_reading::warning::Means;
 use basin_reading::{Epoch, ReachId};
 
-use super::order::{Claim, Service, assign, places_for};
-use super::places::{Load, Places};
+use super::cpu::{Cpu, Load};
+use super::delays::{Delayed, Results};
+use super::order::{Claim, Service, assign};
 
 /// Every fourth reach is in flood if `floods`, and every tenth of the others feeds a dam if `dams`.
 fn basin(reaches: u16, floods: bool, dams: bool) -> Vec<(Claim, ReachId)> {
@@ -27,7 +28,7 @@ fn served(places: f64, mut reaches: Vec<(Claim, ReachId)>, epoch: Epoch) -> BTre
 #[test]
 fn l3_floods_come_first_and_then_the_reaches_that_feed_dams() {
     let mut reaches = basin(200, true, true);
-    let always = assign(places_for(60), &mut reaches).0;
+    let always = assign(60.0 / 0.95, &mut reaches).0;
     let count = |claim| reaches[..always].iter().filter(|it| it.0 == claim).count();
     assert_eq!([Claim::Flood, Claim::Dam, Claim::None].map(count), [50, 10, 0]);
     assert_eq!(assign(200.0, &mut reaches), (200, Service::Always));
@@ -66,154 +67,163 @@ fn l3_no_reach_starves_however_deep_the_overload() {
     assert_eq!(BTreeSet::from_iter(turns).len(), 400);
 }
 
-/// A witness of 1,000 reaches. Once it is behind, each epoch costs a third more.
-struct Machine {
-    places: Places,
-    short_of: Means,
-    is_behind: bool,
+#[test]
+fn l3_a_reach_that_cannot_sign_keeps_no_place_from_one_that_can() {
+    let claim = |number: u16| if number.is_multiple_of(2) { Claim::Stuck } else { Claim::None };
+    let mut reaches = Vec::from_iter((1..=200).map(|it| (claim(it), ReachId(it))));
+    let always = assign(115.0, &mut reaches).0;
+    assert!(always >= 100 && reaches[..100].iter().all(|it| it.0 == Claim::None));
 }
 
-impl Machine {
-    fn new(short_of: Means) -> Self {
-        Self { places: Places::default(), short_of, is_behind: false }
+const REACHES: f64 = 1000.0;
+
+/// A witness of eight threads, a quarter of a period at a time. Work is counted in cores for that long.
+struct Witness {
+    cpu: Cpu,
+    /// The cores that a served reach takes. Waking it takes as much as an epoch, and so does parking it.
+    cost: f64,
+    /// Under a quota, threads run at full speed until it is used up. Otherwise each is slow.
+    has_a_quota: bool,
+    served: f64,
+    backlog: f64,
+}
+
+impl Witness {
+    fn in_calm(has_a_quota: bool) -> Self {
+        let (cpu, cost) = (Cpu::default(), 0.004);
+        let mut witness = Self { cpu, cost, has_a_quota, served: REACHES, backlog: 0.0 };
+        witness.run(8.0, 10);
+        witness
     }
 
-    /// The epochs on time at each review.
-    fn run(&mut self, capacity: f64, reviews: usize) -> Vec<f64> {
-        let review = |_| {
-            let served = self.places.limit().map_or(1000.0, |it| it.0);
-            let busy = served / capacity * if self.is_behind { 1.33 } else { 1.0 };
-            self.is_behind = busy >= 1.0;
-            let pressure = if self.is_behind { 2.0 * busy } else { (0.03 / (1.0 - busy)).min(1.5) };
-            let busy = if self.short_of == Means::Cpu { busy.min(1.0) } else { 0.1 };
-            let load = Load {
-                pressure,
-                short_of: self.short_of,
-                busy,
-                cores: busy * capacity / 100.0,
-                late: u8::from(self.is_behind).into(),
-            };
-            self.places.review(load, 1000, 0.0);
-            if self.is_behind { 0.0 } else { served }
-        };
-        (0..reviews).map(review).collect()
+    fn step(&mut self, supply: f64) -> f64 {
+        // Reaches park at once, and wake at their ticks.
+        let wanted = self.cpu.places().unwrap_or(REACHES);
+        let served = wanted.min(self.served + REACHES / 4.0);
+        let changed = (served - self.served).max((self.served - served) / 8.0);
+        let parked = (REACHES - served) / 200.0;
+        self.backlog += self.cost * (served + parked + 2.0 * changed);
+        let cores = self.backlog.min(supply);
+        // What has waited for a period is void.
+        (self.served, self.backlog) = (served, (self.backlog - cores).min(4.0 * supply));
+        let is_behind = self.backlog > 0.0;
+        let kept_up =
+            served.min(0.95 * supply / self.cost).max(if is_behind { 0.0 } else { served });
+        let busy_threads =
+            if self.has_a_quota && !is_behind { cores } else { 8.0 * cores / supply };
+        self.cpu.review(Load { is_behind, cores, busy_threads, kept_up }, REACHES as usize);
+        kept_up
+    }
+
+    /// The reaches that have kept up in each period.
+    fn run(&mut self, supply: f64, periods: usize) -> Vec<f64> {
+        let period = |_| (0..4).map(|_| self.step(supply)).fold(f64::MAX, f64::min);
+        (0..periods).map(period).collect()
+    }
+}
+
+fn mean(all: &[f64]) -> f64 {
+    all.iter().sum::<f64>() / all.len() as f64
+}
+
+#[test]
+fn l3_four_fifths_of_the_cpu_go_to_timely_epochs_and_all_are_served_once_the_cores_are_back() {
+    for (times, has_a_quota) in
+        [1.2, 2.0, 10.0].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut witness = Witness::in_calm(has_a_quota);
+        let kept_up = witness.run(4.0 / times, 60);
+        assert!(mean(&kept_up) > 0.8 * REACHES / times, "{times}, {has_a_quota}: {kept_up:?}");
+        assert!(witness.served < 1.1 * REACHES / times);
+        witness.run(8.0, if has_a_quota || times < 2.0 { 16 } else { 1 });
+        assert_eq!(witness.cpu.places(), None, "{times}, {has_a_quota}");
     }
 }
 
 #[test]
-fn l3_the_places_settle_above_four_fifths_of_the_capacity_whatever_is_short() {
-    for short_of in [Means::Cpu, Means::Link, Means::Disk] {
-        for capacity in [800.0, 500.0, 100.0] {
-            let on_time = Machine::new(short_of).run(capacity, 260);
-            let share = on_time[20..].iter().sum::<f64>() / 240.0 / capacity;
-            assert!(share >= 0.8, "{share} of {capacity}, short of {short_of}");
-        }
+fn l3_the_places_follow_what_an_epoch_costs() {
+    let mut witness = Witness::in_calm(false);
+    witness.cost *= 5.0;
+    assert!(mean(&witness.run(8.0, 40)[4..]) > 0.8 * 400.0 && witness.served < 420.0);
+    witness.cost /= 5.0;
+    witness.run(8.0, 2);
+    assert_eq!(witness.cpu.places(), None);
+}
+
+#[test]
+fn l3_a_witness_with_room_parks_nothing_for_a_burst_or_a_pause() {
+    let mut witness = Witness::in_calm(false);
+    let paused = Load { is_behind: true, cores: 0.1, busy_threads: 8.0, kept_up: 0.0 };
+    witness.cpu.review(paused, REACHES as usize);
+    witness.backlog = 32.0;
+    for _ in 0..40 {
+        witness.step(8.0);
+        assert_eq!(witness.cpu.places(), None);
     }
 }
 
 #[test]
-fn l3_every_reach_is_served_at_the_first_review_after_the_cores_are_back() {
-    for capacity in [500.0, 100.0] {
-        let mut machine = Machine::new(Means::Cpu);
-        machine.run(capacity, 60);
-        assert_eq!(machine.run(1333.0, 2)[1], 1000.0);
+fn l3_a_backlog_leaves_the_places_that_fit() {
+    let mut witness = Witness::in_calm(false);
+    for _ in 0..10 {
+        witness.run(2.0, 1);
+        assert!((400.0..510.0).contains(&witness.served), "{}", witness.served);
     }
 }
 
-#[test]
-fn l3_nothing_is_parked_for_late_epochs_alone_or_for_a_delay_that_does_no_harm_or_is_not_its_own() {
-    let strained = Load { pressure: 9.0, short_of: Means::Cpu, busy: 1.0, cores: 1.0, late: 1.0 };
-    let parks = |load: Load| {
-        let mut places = Places::default();
-        (0..10).for_each(|_| places.review(load, 100, 0.0));
-        places.limit().is_some()
+/// The reaches on time in each period. A link that is a tenth too full loses enough to make all late.
+fn run_a_link(delayed: &mut Delayed, capacity: f64, periods: usize) -> Vec<f64> {
+    let mut last = delayed.places().map_or(REACHES, |it| it.0);
+    let period = |_| {
+        let served = delayed.places().map_or(REACHES, |it| it.0);
+        let full = std::mem::replace(&mut last, served) / capacity;
+        let (slow, late) =
+            ((full > 0.9).then_some(Means::Link), ((full - 1.0) * 10.0).clamp(0.0, 1.0));
+        delayed.review(Results { slow, served, late }, REACHES as usize);
+        (1.0 - late) * full * capacity
     };
-    assert!(parks(strained));
-    assert!(!parks(Load { pressure: 0.9, ..strained }));
-    assert!(!parks(Load { pressure: 3.0, late: 0.0, ..strained }));
-    assert!(!parks(Load { busy: 0.3, ..strained }));
-    assert!(!parks(Load { short_of: Means::Disk, late: 0.4, ..strained }));
+    (0..periods).map(period).collect()
 }
 
 #[test]
-fn l3_a_delay_that_parking_does_not_cure_is_let_be() {
-    let (mut places, short_of) = (Places::default(), Means::Disk);
-    let parked = (0..280).filter(|_| {
-        places.review(Load { pressure: 9.0, short_of, busy: 0.1, cores: 1.0, late: 1.0 }, 100, 0.0);
-        places.limit().is_some()
-    });
-    assert!(parked.count() < 40);
+fn l3_four_fifths_of_a_full_link_go_to_timely_epochs() {
+    for capacity in [800.0, 500.0, 100.0] {
+        let mut delayed = Delayed::default();
+        let on_time = run_a_link(&mut delayed, capacity, 100);
+        assert!(mean(&on_time[15..]) > 0.8 * capacity, "{capacity}: {on_time:?}");
+        run_a_link(&mut delayed, 1333.0, 9);
+        assert_eq!(delayed.places(), None);
+    }
+}
+
+#[test]
+fn l3_a_delay_that_does_no_harm_or_that_parking_does_not_cure_is_let_be() {
+    let parked_periods = |slow, late| {
+        let mut delayed = Delayed::default();
+        let parked = (0..140).filter(|_| {
+            let served = delayed.places().map_or(100.0, |it| it.0);
+            delayed.review(Results { slow, served, late }, 100);
+            delayed.places().is_some()
+        });
+        parked.count()
+    };
+    assert_eq!(parked_periods(None, 1.0), 0);
+    assert_eq!(parked_periods(Some(Means::Disk), 0.4), 0);
+    assert!((1..=20).contains(&parked_periods(Some(Means::Disk), 1.0)));
 }
 
 #[test]
 fn l3_every_reach_is_served_once_a_stall_has_ended_though_a_harmless_delay_stays() {
-    for (short_of, pressure) in [(Means::Disk, 0.0), (Means::Disk, 0.7), (Means::Link, 1.5)] {
-        let mut places = Places::default();
-        let stalled = Load { pressure: 30.0, short_of, busy: 0.1, cores: 1.0, late: 1.0 };
+    for slow in [None, Some(Means::Disk)] {
+        let mut delayed = Delayed::default();
         for _ in 0..2 {
-            (0..8).for_each(|_| places.review(stalled, 100, 0.0));
-            assert!(places.limit().is_some());
-            for _ in 0..20 {
-                places.review(Load { pressure, late: 0.0, ..stalled }, 100, 0.0);
-                assert_eq!(places.limit(), None);
+            let stalled = Results { slow: Some(Means::Disk), served: 100.0, late: 1.0 };
+            (0..5).for_each(|_| delayed.review(stalled, 100));
+            assert!(delayed.places().is_some());
+            for _ in 0..10 {
+                delayed.review(Results { slow, late: 0.0, ..stalled }, 100);
+                assert_eq!(delayed.places(), None);
             }
         }
-    }
-}
-
-const AT_EASE: Load =
-    Load { pressure: 0.1, short_of: Means::Cpu, busy: 0.5, cores: 0.5, late: 0.0 };
-
-#[test]
-fn l3_a_witness_with_room_parks_nothing_for_a_backlog_unless_that_lasts() {
-    let mut places = Places::default();
-    places.review(AT_EASE, 100, 0.0);
-    let behind = Load { pressure: 9.0, busy: 1.0, cores: 1.0, late: 1.0, ..AT_EASE };
-    let first = (0..20).position(|_| {
-        places.review(behind, 100, 0.0);
-        places.limit().is_some()
-    });
-    assert!(matches!(first, Some(4..10)), "{first:?}");
-}
-
-/// It gets 0.2 of a core, of which the parked reaches take 0.04, so it has room for 32.
-#[test]
-fn l3_places_that_were_cut_to_empty_a_queue_soon_fill_the_cpu_again() {
-    let mut places = Places::default();
-    places.review(AT_EASE, 100, 0.0);
-    let behind = Load { pressure: 20.0, busy: 1.0, cores: 0.2, late: 1.0, ..AT_EASE };
-    (0..9).for_each(|_| places.review(behind, 100, 0.0));
-    let served = |places: &Places| places.limit().unwrap().0;
-    assert!(served(&places) < 10.0);
-    for _ in 0..10 {
-        let cores = 0.04 + 0.005 * served(&places);
-        places.review(Load { cores, ..AT_EASE }, 100, 0.0);
-    }
-    assert!((25.0..32.0).contains(&served(&places)), "{}", served(&places));
-}
-
-/// The queue is mostly of reaches that are parked by then, so further cuts hardly shorten it.
-#[test]
-#[should_panic(expected = "most of the capacity is unused")]
-fn known_issue_a_backlog_leaves_four_fifths_of_the_places_that_fit() {
-    let mut places = Places::default();
-    places.review(AT_EASE, 100, 0.0);
-    let behind = Load { pressure: 20.0, busy: 1.0, cores: 0.25, late: 1.0, ..AT_EASE };
-    (0..9).for_each(|_| places.review(behind, 100, 0.0));
-    let served = places.limit().unwrap().0;
-    assert!(served <= 50.0);
-    assert!(served >= 40.0, "most of the capacity is unused");
-}
-
-#[test]
-fn l3_peers_that_are_still_behind_do_not_end_the_parking_of_a_witness_that_lacks_cpu() {
-    let mut places = Places::default();
-    places.review(AT_EASE, 100, 0.0);
-    let behind = Load { pressure: 20.0, busy: 1.0, cores: 0.1, late: 1.0, ..AT_EASE };
-    (0..14).for_each(|_| places.review(behind, 100, 0.0));
-    let waiting = Load { pressure: 5.0, short_of: Means::Link, busy: 0.05, cores: 0.03, late: 1.0 };
-    for load in [waiting, waiting, Load { busy: 0.05, cores: 0.03, ..AT_EASE }] {
-        places.review(load, 100, 0.0);
-        assert!(matches!(places.limit(), Some((_, Means::Cpu))));
     }
 }

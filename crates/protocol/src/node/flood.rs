@@ -9,6 +9,8 @@ use std::collections::BTreeMap;
 
 use basin_reading::{Epoch, NodeKey, Reported, Scale};
 
+use crate::machine::{Action, Label, Saved};
+use crate::statement::{load, put};
 use crate::view::View;
 use crate::witness::Witness;
 
@@ -18,13 +20,15 @@ const RISE_MM: i64 = 250;
 const MS_PER_MM: u64 = 180_000;
 /// A flood lasts for so many epochs after its last sign. So witnesses whose news differs a little agree on it.
 const HELD_EPOCHS: u64 = 24;
-/// The archive is asked for the readings of 1, 2, 4 and so on epochs ago: a day, at the usual period.
-const RECALLED_DOUBLINGS: u32 = 14;
+/// The base is saved once it is so much lower, which on a steady river is ten times a day.
+const UNSAVED_MM: i64 = 50;
+const LABEL: &str = "flood-base";
 
 #[derive(Default)]
 pub(super) struct Flood {
     /// The base less its rise since 1970, which makes it the least of all that has been seen on that scale.
     base: Option<(Scale, i64)>,
+    saved: Option<(Scale, i64)>,
     /// How far above the base it was last seen. A calibration changes the levels, and not this.
     height_mm: i64,
     until: Epoch,
@@ -35,6 +39,22 @@ pub(super) struct Flood {
 }
 
 impl Flood {
+    /// A node may start in a flood. A base that a fast clock has dated would make one of any level.
+    pub fn load(saved: &Saved, open: Epoch) -> Self {
+        let newest = load::<(Epoch, Scale, i64)>(saved, LABEL).find(|it| it.0 <= open);
+        let base = newest.map(|(_, scale, base_mm)| (scale, base_mm));
+        Self { base, saved: base, ..Self::default() }
+    }
+
+    pub fn save(&mut self, open: Epoch) -> Option<Action> {
+        let (scale, base_mm) = self.base?;
+        if self.saved.is_some_and(|it| it.0 == scale && it.1 < base_mm + UNSAVED_MM) {
+            return None;
+        }
+        self.saved = self.base;
+        Some(put(Label(LABEL.into()), &(open, scale, base_mm)))
+    }
+
     pub fn is_on(&self, open: Epoch) -> bool {
         open < self.until
     }
@@ -77,13 +97,6 @@ impl Flood {
 
     fn note_reading(&mut self, view: View, epoch: Epoch) -> bool {
         view.ledger.signed_mm(epoch).map(|mm| self.note(view, epoch, (mm, mm))).is_some()
-    }
-
-    /// The witness may have started in a flood. This reads old history, so it waits until it is needed.
-    pub fn recall(&mut self, view: View) {
-        for doublings in (0..=RECALLED_DOUBLINGS).rev() {
-            self.note_reading(view, view.epoch().saturating_sub(1 << doublings));
-        }
     }
 
     /// Whether a station that is parked somewhere should say now that its gauge is in flood.

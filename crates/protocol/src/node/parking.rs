@@ -14,7 +14,7 @@ use basin_reading::{Epoch, NodeKey};
 use super::flood::Flood;
 use super::{Node, Turn};
 use crate::agreement::Proposal;
-use crate::machine::{Action, Event, Outlook};
+use crate::machine::{Action, Event, Outlook, Saved};
 use crate::wire::{Conflict, Message, ToStation};
 
 /// No message is on its way for so many periods, so one that comes later shows that its sender is back.
@@ -42,6 +42,10 @@ struct Notice {
 }
 
 impl Parking {
+    pub fn load(saved: &Saved, open: Epoch) -> Box<Self> {
+        Box::new(Self { flood: Flood::load(saved, open), ..Self::default() })
+    }
+
     pub fn is_parked(&self) -> bool {
         self.own.is_some_and(|it| it.is_parked)
     }
@@ -54,15 +58,17 @@ impl Parking {
 impl Node {
     pub(super) fn parking_outlook(&self) -> Outlook {
         let open = self.known.rosters.schedule().epoch_at(self.now_ms);
+        let too_few_serve = self.lacks_a_serving_quorum();
         Outlook {
-            is_parked: self.parking.is_parked() || self.lacks_a_serving_quorum(),
+            is_parked: self.parking.is_parked() || self.station.is_some() && too_few_serve,
             is_in_flood: self.parking.flood.is_on(open),
-            is_on_time: self.signed_in_time.is_some_and(|it| it + 1 >= open),
+            is_on_time: (!too_few_serve)
+                .then(|| self.signed_in_time.is_some_and(|it| it + 1 >= open)),
         }
     }
 
     fn lacks_a_serving_quorum(&self) -> bool {
-        if self.parking.theirs.is_empty() || self.station.is_none() {
+        if self.parking.theirs.is_empty() {
             return false;
         }
         let roster = self.known.rosters.in_force(self.now_ms);
@@ -78,6 +84,9 @@ impl Node {
             Event::Vitals(_) => self.witness.iter().for_each(|it| parking.flood.watch(view, it)),
             Event::Connected(peer) => parking.due.extend(parking.own.map(|_| *peer)),
             _ => {}
+        }
+        if matches!(event, Event::Sample { .. } | Event::Vitals(_)) {
+            turn.actions.extend(parking.flood.save(view.epoch()));
         }
         match event {
             event if !parking.is_parked() => Some(event),
@@ -108,9 +117,6 @@ impl Node {
     pub(super) fn park(&mut self, turn: &mut Turn, is_parked: bool) {
         if self.witness.is_none() || self.parking.is_parked() == is_parked {
             return;
-        }
-        if self.parking.own.is_none() {
-            self.parking.flood.recall(turn.view(&self.known));
         }
         let number = self.parking.own.map_or(0, |it| it.number + 1);
         self.parking.own = Some(Notice { is_parked, number });
@@ -160,6 +166,10 @@ impl Node {
         }
         if self.parking.own.is_none() && self.parking.theirs.is_empty() {
             return;
+        }
+        // C6: the witnesses whose votes are lacking run, and their own warnings say what they need.
+        if self.parking.is_parked() || self.lacks_a_serving_quorum() {
+            self.observations.held_up = None;
         }
         let parking = &mut self.parking;
         turn.actions.retain_mut(|action| {

@@ -14,15 +14,16 @@ use crate::parking::Delays;
 use crate::pool::Standing;
 
 impl Reach {
-    /// As each turn starts. Returns when that is next due.
-    pub fn park_or_wake(&mut self) -> Result<u64> {
-        let Some(seat) = &mut self.seat else { return Ok(u64::MAX) };
+    /// As each turn starts. Returns whether it has parked just now, and when this is next due.
+    pub fn park_or_wake(&mut self) -> Result<(bool, u64)> {
+        let Some(seat) = &mut self.seat else { return Ok((false, u64::MAX)) };
         let (news, due_ms) = seat.review(clock::now_ms());
         if let Some(is_parked) = news {
             self.handle(Event::Park(is_parked))?;
             self.hurry_vitals();
+            self.showing.hurry();
         }
-        Ok(due_ms)
+        Ok((news == Some(true), due_ms))
     }
 
     pub fn standing(&self) -> Standing {
@@ -30,6 +31,11 @@ impl Reach {
             Some(seat) if seat.parked_for().is_some() => Standing::Parked,
             _ => Standing::Served,
         }
+    }
+
+    /// It must then not wait behind the parked reaches, or it would miss its tick.
+    pub fn is_about_to_wake(&self) -> bool {
+        self.seat.as_ref().is_some_and(|it| it.is_about_to_wake)
     }
 
     pub(super) fn report_the_load(&mut self) {
