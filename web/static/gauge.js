@@ -138,10 +138,10 @@ export class Gauge {
     fill(this.card, { state, severity: severity ?? "" }, { ...this.texts(), reports: this.reportsText });
     this.banner.hidden = !stage;
     if (stage) fill(this.banner, { state, severity: stage.severity }, this.warningTexts());
-    const { fell } = this.course;
-    const isClear = state === "verified" && !stage && fell && Date.now() - fell.time_ms < this.info.all_clear_ms;
+    const cleared_ms = this.info.all_clear_after_ms ? this.bracketed?.cleared_ms : this.course.fell?.time_ms;
+    const isClear = state === "verified" && !stage && Date.now() - cleared_ms < this.info.all_clear_ms;
     this.allClear.hidden = !isClear;
-    if (isClear) setText(this.allClear.lastElementChild, `All clear since ${zonedClock(fell.time_ms)}`);
+    if (isClear) setText(this.allClear.lastElementChild, `All clear since ${zonedClock(cleared_ms)}`);
   }
 
   warningTexts() {
@@ -154,6 +154,10 @@ export class Gauge {
   }
 
   reportedGrounds() {
+    const { all_clear_after_ms: wait_ms } = this.info;
+    if (wait_ms && this.state === "verified" && !this.course.stage && !this.reportsText) {
+      return `${this.checkedGrounds()} The all clear comes once the river has stayed low for ${duration(wait_ms)}.`;
+    }
     const age = duration(Date.now() - this.bracketed.time_ms);
     return `By the gauges' reports of ${age} ago, which the server has checked. ${this.reportsText}`;
   }

@@ -14,9 +14,9 @@
   </references>
   {%- endif %}
   <info>
-    <language>en</language>
+    <language>{{ self.wording().language }}</language>
     <category>Met</category>
-    <event>Flood</event>
+    <event>{{ self.wording().event }}</event>
     {%- if let Some(stage) = stage %}
     <responseType>{{ stage.response_type()|fmt("{:?}") }}</responseType>
     <urgency>Immediate</urgency>

@@ -26,13 +26,18 @@ pub(crate) fn config(plan: &Plan, relay: &Site) -> Config {
     let reaches = relay.reaches.iter().copied();
     let Traces::Synthetic(river) = &plan.traces else {
         let reaches = reaches.map(Place::unnamed).collect();
-        return Config { title: "River levels".into(), alerts: None, reaches };
+        return Config { title: "River levels".into(), alerts: None, notify: None, reaches };
     };
-    let issuer =
-        Issuer { sender: "basin@example.org".into(), status: AlertStatus::Test, public_url: None };
+    let issuer = Issuer {
+        sender: "basin@example.org".into(),
+        status: AlertStatus::Test,
+        public_url: None,
+        wording: None,
+    };
     Config {
         title: "River levels (simulated)".into(),
         alerts: Some(issuer),
+        notify: None,
         reaches: reaches.map(|reach| synthetic_place(river, reach)).collect(),
     }
 }
@@ -45,6 +50,7 @@ fn synthetic_place(river: &River, reach: ReachId) -> Place {
         severity,
         instruction: Some(instruction.into()),
         response: (severity == Severity::Extreme).then_some(ResponseType::Evacuate),
+        notify_only: false,
     });
     let usual_mm = Some([round_base_mm - 100, round_base_mm + 300]);
     Place { stages: stages.into(), usual_mm, ..Place::unnamed(reach) }

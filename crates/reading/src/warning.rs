@@ -264,6 +264,8 @@ pub enum Warning {
          copy of this one"
     )]
     Displaced,
+    #[error("the agency's system does not take this relay's notices: {0}")]
+    NoticesFail(Detail),
 }
 
 /// What kind of warning or refusal an HTTP answer holds. `docs/serving.md` lists the names, which never change.
@@ -331,7 +333,7 @@ impl Warning {
                 Code::Version
             }
             NoStages { .. } | Unwarned(_) | AlertsStopped => Code::CannotWarn,
-            StagesUnstated { .. } | AlertsUnsaved => Code::AlertsAtRisk,
+            StagesUnstated { .. } | AlertsUnsaved | NoticesFail(_) => Code::AlertsAtRisk,
         }
     }
 }

@@ -8,7 +8,10 @@ use basin_api::wire::text;
 use basin_reading::{Datum, ReachId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Levels, ResidentsError};
+use crate::{Levels, Notify, ResidentsError, Wording};
+
+/// A longer wait for the all clear is probably in another unit.
+const LONGEST_WAIT_S: u32 = 86_400;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -19,6 +22,9 @@ pub struct Config {
     /// Without this there is a page, but no feed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub alerts: Option<Issuer>,
+    /// The agency's own system, which is told of each alert.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub notify: Option<Notify>,
     /// From source to mouth. One that is not listed is shown last, under its own name, without stages.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub reaches: Vec<Place>,
@@ -34,6 +40,9 @@ pub struct Issuer {
     /// Where the public reaches this relay, if not at its own address.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub public_url: Option<String>,
+    /// Without this the messages are in English.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wording: Option<Wording>,
 }
 
 /// CAP's `status`. The variants here and in [`Severity`] are spelled as CAP spells them.
@@ -42,6 +51,13 @@ pub enum AlertStatus {
     Actual,
     Exercise,
     Test,
+}
+
+impl AlertStatus {
+    /// Marks a text that is not real.
+    pub(crate) fn label(self, text: &str) -> String {
+        if self == Self::Actual { text.into() } else { format!("[{self:?}] {text}") }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -87,6 +103,9 @@ pub struct Place {
     /// How far the river must fall below a stage before its alert ends.
     #[serde(default = "Place::usual_hysteresis_mm")]
     pub hysteresis_mm: u32,
+    /// How long the river must stay below every stage before the all clear.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub all_clear_after_s: u32,
     /// Lowest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stages: Vec<Stage>,
@@ -106,6 +125,14 @@ pub struct Stage {
     pub instruction: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub response: Option<ResponseType>,
+    /// The duty officer is told, and the public is not.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub notify_only: bool,
+}
+
+/// A setting that is not used must leave the settings' digest as it was, or standing warnings would be given again.
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 impl Config {
@@ -114,7 +141,12 @@ impl Config {
         let bytes =
             fs::read(path).map_err(|error| ResidentsError::File { path: path.into(), error })?;
         let config = as_text(&bytes).and_then(Self::parse);
-        let config = config.and_then(|it| it.check_served(served).map(|()| it));
+        let config = config.and_then(|mut config| {
+            config.check_served(served)?;
+            let dir = path.parent().unwrap_or(Path::new(""));
+            config.notify.iter_mut().try_for_each(|it| it.read_token(dir))?;
+            Ok(config)
+        });
         config.map_err(|problem| ResidentsError::Invalid { path: path.into(), problem })
     }
 
@@ -122,12 +154,22 @@ impl Config {
         let mut config: Self = toml::from_str(text).map_err(|error| error.to_string())?;
         check_text("title", &config.title)?;
         config.alerts.as_ref().map_or(Ok(()), Issuer::check)?;
+        config.notify.as_ref().map_or(Ok(()), Notify::check)?;
+        if config.notify.is_some() && config.alerts.is_none() {
+            return Err("[notify] needs [alerts], whose messages it posts".into());
+        }
         let mut seen = BTreeSet::new();
         for place in &mut config.reaches {
             if !seen.insert(place.reach) {
                 return Err(format!("reach {} is listed twice", place.reach));
             }
             place.check().map_err(|problem| format!("reach {}: {problem}", place.reach))?;
+            if config.notify.is_none() && place.stages.iter().any(|it| it.notify_only) {
+                return Err(format!(
+                    "reach {}: without [notify], a `notify_only` stage would tell nobody",
+                    place.reach
+                ));
+            }
         }
         Ok(config)
     }
@@ -161,7 +203,8 @@ impl Issuer {
         } else if !self.public_url.as_deref().is_none_or(is_url) {
             Err("public_url must be like \"https://river.example.org\"".into())
         } else {
-            Ok(())
+            let checked = self.wording.as_ref().map_or(Ok(()), Wording::check);
+            checked.map_err(|problem| format!("alerts.wording: {problem}"))
         }
     }
 }
@@ -179,9 +222,23 @@ impl Place {
             polygon,
             geocodes,
             hysteresis_mm,
+            all_clear_after_s: 0,
             stages,
             datums,
         }
+    }
+
+    pub(crate) fn all_clear_after_ms(&self) -> u64 {
+        u64::from(self.all_clear_after_s) * 1000
+    }
+
+    /// The place with only the public's stages, and with only the duty officer's.
+    pub(crate) fn public_and_duty(&self) -> [Self; 2] {
+        [false, true].map(|notify_only| {
+            let mut own = self.own_stages();
+            own.stages.retain(|it| it.notify_only == notify_only);
+            self.with_only(own)
+        })
     }
 
     fn usual_hysteresis_mm() -> u32 {
@@ -200,6 +257,13 @@ impl Place {
         }
         if !self.stages.is_sorted_by(|a, b| a.level_mm < b.level_mm && a.severity <= b.severity) {
             return Err("each stage must be higher than the last (`level_mm`), and no less severe (`severity`)".into());
+        }
+        if self.all_clear_after_s > LONGEST_WAIT_S {
+            return Err(format!("all_clear_after_s is in seconds, and at most {LONGEST_WAIT_S}"));
+        }
+        let mut of_duty = BTreeSet::new();
+        if !self.stages.iter().filter(|it| it.notify_only).all(|it| of_duty.insert(&it.name)) {
+            return Err("each `notify_only` stage needs a name of its own".into());
         }
         self.check_datums()
     }
@@ -268,7 +332,7 @@ fn crosses_itself(points: &[[f64; 2]]) -> bool {
     numbered.any(|(at, &one)| edges[..at].iter().any(|&it| parts(one, it) && parts(it, one)))
 }
 
-fn check_text(key: &str, text: &str) -> Result<(), String> {
+pub(crate) fn check_text(key: &str, text: &str) -> Result<(), String> {
     check_words(text).map_err(|problem| format!("`{key}`: {problem}"))
 }
 

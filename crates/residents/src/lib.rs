@@ -8,6 +8,7 @@ mod config;
 mod course;
 mod datum;
 mod evidence;
+mod notices;
 mod page;
 mod words;
 
@@ -23,16 +24,19 @@ use axum::Router;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
+use basin_api::client::Client;
 use basin_archive::Archive;
 use basin_reading::ReachId;
 use basin_server::Refusal;
 use futures_util::future::join_all;
 use tokio::sync::watch;
 
-pub use crate::alerts::{AlertMemory, Borrower};
+pub use crate::alerts::{AlertMemory, Borrower, Wording};
 use crate::alerts::{Borrowed, Feed, Given, Task};
 pub use crate::config::{AlertStatus, Config, Issuer, Place, ResponseType, Severity, Stage};
 pub use crate::datum::{DatumStages, Levels, StagesByDatum};
+pub use crate::notices::Notify;
+use crate::notices::{Notifier, POST_TIMEOUT};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ResidentsError {
@@ -45,6 +49,7 @@ pub enum ResidentsError {
 pub struct Residents {
     basin: Arc<Basin>,
     tasks: Vec<Task>,
+    notifiers: Vec<Notifier>,
 }
 
 impl Residents {
@@ -65,7 +70,8 @@ impl Residents {
     pub fn new(config: Config, http: &str, memory: &AlertMemory, archives: Vec<Archive>) -> Self {
         let alerts_revision = Arc::<AtomicU64>::default();
         let reach = |archive: Archive| {
-            let (place, given) = (config.place(archive.reach()), watch::Sender::default());
+            let [place, _] = config.place(archive.reach()).public_and_duty();
+            let given = watch::Sender::default();
             (place.reach, Reach { place, archive, given, alerts_revision: alerts_revision.clone() })
         };
         let reaches: BTreeMap<_, _> = archives.into_iter().map(reach).collect();
@@ -75,12 +81,29 @@ impl Residents {
         let areas = page::divide(downstream);
         let unopened =
             config.reaches.iter().filter(|it| !reaches.contains_key(&it.reach)).cloned().collect();
+        let client = Client::new(POST_TIMEOUT);
+        let notifier = |reach: &Reach| {
+            reach.archive.set_process_warnings("posting", Vec::new());
+            let (notify, status) = (config.notify.clone()?, config.alerts.as_ref()?.status);
+            let [_, duty] = config.place(reach.place.reach).public_and_duty();
+            let (reach, client, memory) = (reach.clone(), client.clone(), memory.clone());
+            Some(Notifier {
+                outbox: memory.outbox(&reach),
+                reach,
+                duty,
+                status,
+                notify,
+                client,
+                memory,
+            })
+        };
+        let notifiers = reaches.values().filter_map(notifier).collect();
         let feed = config.alerts.map(|issuer| Feed::new(issuer, http));
         let task = |reach: &Reach| Task::open(reach.clone(), &config.title, feed.as_ref(), memory);
         let tasks = reaches.values().map(task).collect();
         let (title, borrowed) = (config.title, Borrowed::default());
         let basin = Basin { title, feed, reaches, unopened, borrowed, areas, alerts_revision };
-        Self { tasks, basin: basin.into() }
+        Self { tasks, notifiers, basin: basin.into() }
     }
 
     pub fn borrower(&self) -> Borrower {
@@ -97,9 +120,12 @@ impl Residents {
         Router::new().fallback(page::no_such_path).with_state(self.basin.clone())
     }
 
-    /// Follows each reach's stage and issues its alerts, until dropped.
+    /// Follows each reach's stage and issues its alerts and notices, until dropped.
     pub async fn watch(self) {
-        join_all(self.tasks.into_iter().map(Task::run)).await;
+        tokio::join!(
+            join_all(self.tasks.into_iter().map(Task::run)),
+            join_all(self.notifiers.into_iter().map(Notifier::run))
+        );
     }
 }
 

@@ -28,6 +28,8 @@ pub struct Common {
     pub alerts: VecDeque<Alert>,
     /// No epoch is lacking since the river was last calm. Otherwise no alert can be derived.
     pub is_whole: bool,
+    /// Since when every epoch is here, and every reading calm.
+    calm_since_ms: Option<u64>,
     /// The time of the newest epoch that is lacking.
     pub gap_ms: Option<u64>,
     /// The first epoch that it has not been through.
@@ -45,12 +47,16 @@ impl Common {
         let earliest = archive.earliest_epoch().map(|it| it.max(start));
         let first = epoch.saturating_sub(LOOK_BACK_EPOCHS).max(earliest.unwrap_or(start));
         let (place, mut calm, mut newest_calm) = (&settings.place, None, None);
+        // The newest reading of a run of calm ones. Only a run as long as the wait has surely given the all clear.
+        let (wait_ms, mut run_end_ms) = (place.all_clear_after_ms(), None);
         for it in
             outcomes(archive, first, epoch).rev().filter_map(|it| Evidence::of(it, archive, place))
         {
             if is_flood(place, it) {
-                (calm, newest_calm) = (None, None);
-            } else if is_calm(place, it) {
+                (calm, newest_calm, run_end_ms) = (None, None, None);
+            } else if !is_calm(place, it) {
+                run_end_ms = None;
+            } else if *run_end_ms.get_or_insert(it.time_ms) - it.time_ms >= wait_ms {
                 let newest: Evidence = *newest_calm.get_or_insert(it);
                 if newest.time_ms - it.time_ms >= EXPIRE_MS {
                     calm = Some(newest);
@@ -96,6 +102,7 @@ impl Common {
                 self.observe(settings, evidence);
             } else if outcome.verdict == Verdict::Unknown {
                 (self.is_whole, self.gap_ms) = (false, Some(outcome.time_ms));
+                self.calm_since_ms = None;
             }
             self.next = outcome.epoch.saturating_add(1);
         }
@@ -110,14 +117,18 @@ impl Common {
         let mut theirs = self.course;
         theirs.observe(&settings.place, reading.if_borne_out());
         let has_turned = self.course.observe(&settings.place, reading);
-        if self.is_whole && theirs.stage(&settings.place) != self.course.stage(&settings.place) {
+        let state = |it: Course| (it.stage(&settings.place), it.calm_from.map(|it| it.epoch));
+        if self.is_whole && state(theirs) != state(self.course) {
             self.is_whole = false;
             self.unproved.push(reading.epoch);
         }
         if (has_turned || is_due) && self.is_whole {
             self.write(settings, reading.time_ms, warning.is_some());
         }
-        self.is_whole |= is_calm(&settings.place, reading);
+        let is_calm = is_calm(&settings.place, reading);
+        self.calm_since_ms = is_calm.then(|| self.calm_since_ms.unwrap_or(reading.time_ms));
+        let wait_ms = settings.place.all_clear_after_ms();
+        self.is_whole |= self.calm_since_ms.is_some_and(|it| it + wait_ms <= reading.time_ms);
     }
 
     /// Silence is no all clear, so a warning is renewed on the last reading, however old.

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use uuid::Uuid;
 
+use super::wording::{Wording, fill};
 use crate::course::height;
 use crate::evidence::Evidence;
 use crate::{AlertStatus, Issuer, Place, Severity, Stage, words};
@@ -58,10 +59,7 @@ impl Document {
     }
 
     pub fn labelled_title(&self) -> String {
-        match self.heading.status {
-            AlertStatus::Actual => self.title.clone(),
-            status => format!("[{status:?}] {}", self.title),
-        }
+        self.heading.status.label(&self.title)
     }
 }
 
@@ -143,7 +141,7 @@ impl Settings {
         [before, stage]: [Option<&Stage>; 2],
         references: Vec<Heading>,
     ) -> Alert {
-        let Issuer { sender, status, public_url } = self.issuer.clone();
+        let Issuer { sender, status, public_url, .. } = self.issuer.clone();
         let expires_ms = Some(sent_ms.max(clock_ms).saturating_add(EXPIRE_MS));
         let heading = Heading { name: self.digest(), sender, status, sent_ms, expires_ms };
         let site = public_url.as_deref().map(|it| it.trim_end_matches('/'));
@@ -216,34 +214,40 @@ impl Draft<'_> {
         self.before.filter(|it| height(self.stage).max(self.reading.high_mm()) < Some(it.level_mm))
     }
 
+    fn wording(&self) -> Wording {
+        self.settings.issuer.wording.clone().unwrap_or_else(Wording::english)
+    }
+
     fn headline(&self) -> String {
-        let place = &self.settings.place.name;
-        match (self.stage, self.fallen_below()) {
-            (Some(stage), None) => format!("{place}: {}", stage.name),
-            (Some(stage), Some(_)) => format!("{place}: down to {}", stage.name),
-            (None, _) => format!("{place}: all clear"),
-        }
+        let wording = self.wording();
+        let sentence = match (self.stage, self.fallen_below()) {
+            (Some(_), None) => wording.headline,
+            (Some(_), Some(_)) => wording.headline_lower,
+            (None, _) => wording.headline_clear,
+        };
+        let stage = self.stage.map_or("", |it| &it.name);
+        fill(&sentence, &[("place", &self.settings.place.name), ("stage", stage)])
     }
 
     fn description(&self) -> String {
-        let crossing = |way, Stage { name, level_mm, .. }: &Stage| {
-            format!("It has {way} the {name} stage of {} m.", words::metres(level_mm))
+        let wording = self.wording();
+        let of_stage = |sentence, Stage { name, level_mm, .. }: &Stage| {
+            fill(sentence, &[("stage", name), ("level", &wording.metres(*level_mm))])
         };
         let news = match (self.fallen_below(), self.stage) {
-            (Some(before), _) => crossing("fallen below", before),
+            (Some(before), _) => of_stage(&wording.fallen, before),
             (None, Some(stage)) if height(self.stage) == height(self.before) => {
-                format!("The {} warning still stands.", stage.name)
+                of_stage(&wording.stands, stage)
             }
-            (None, Some(stage)) => crossing("reached", stage),
-            (None, None) => "It is below every flood stage.".into(),
+            (None, Some(stage)) => of_stage(&wording.reached, stage),
+            (None, None) => wording.below.clone(),
         };
-        let when = words::date_and_clock(&self.reading.time_ms);
-        let reading = self.reading.if_borne_out();
-        let span = words::span(reading.range_mm().unwrap_or_default());
-        match reading.bracket_mm {
-            None => format!("The river stood {span} at {when}. {news}"),
-            Some(_) => format!("The gauges' reports put the river {span} at {when}. {news}"),
-        }
+        let time = words::date_and_clock(&self.reading.time_ms);
+        let range_mm = self.reading.if_borne_out().range_mm().unwrap_or_default();
+        let [low, high] = range_mm.map(|it| wording.metres(it));
+        let sentence = if low == high { &wording.level } else { &wording.bracket };
+        let values = [("level", &*low), ("low", &low), ("high", &high), ("time", &time)];
+        format!("{} {news}", fill(sentence, &values))
     }
 
     /// What anybody needs to check the alert: the signed text's fields and the signature, or the epoch whose

@@ -1,13 +1,15 @@
-//! The file in which a reach's alerts outlast a restart: a line of JSON, and a line with its checksum.
+//! The files in which a reach's alerts and notices outlast a restart: a line of JSON, and a line with its checksum.
 
 use std::path::Path;
 use std::{fs, io};
 
 use basin_archive::durable::{PRIVATE_MODE, replace};
+use serde::Serialize;
 
 use super::format5;
 use super::given::Given;
 use super::message::Settings;
+use crate::notices::Outbox;
 
 fn with_checksum(json: &str) -> String {
     format!("{json}\n{:08x}\n", crc32fast::hash(json.as_bytes()))
@@ -31,16 +33,29 @@ pub fn load(path: &Path, settings: &Settings, site: &str, now_ms: u64) -> Given 
         }
         Ok(given)
     };
-    read().unwrap_or_else(|error| {
+    or_default(path, read())
+}
+
+/// Without its file a relay posts its unexpired alerts again.
+pub fn load_notices(path: &Path) -> Outbox {
+    let read = |text: String| {
+        let json = text.lines().next().filter(|it| text == with_checksum(it));
+        Ok(serde_json::from_str(json.ok_or(io::Error::other("its checksum is wrong"))?)?)
+    };
+    or_default(path, fs::read_to_string(path).and_then(read))
+}
+
+fn or_default<T: Default>(path: &Path, read: io::Result<T>) -> T {
+    read.unwrap_or_else(|error| {
         if error.kind() != io::ErrorKind::NotFound {
             let kept = path.with_extension("damaged");
             tracing::error!(kept = %kept.display(), %error, "the saved alerts are damaged");
             fs::copy(path, kept).ok();
         }
-        Given::default()
+        T::default()
     })
 }
 
-pub fn save(path: &Path, given: &Given) -> io::Result<()> {
-    replace(path, with_checksum(&serde_json::to_string(given)?).as_bytes(), PRIVATE_MODE)
+pub fn save(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    replace(path, with_checksum(&serde_json::to_string(value)?).as_bytes(), PRIVATE_MODE)
 }

@@ -2,9 +2,12 @@
 
 mod brackets;
 mod datum;
+mod language;
+mod notices;
 mod random;
 mod served;
 mod settings;
+mod waiting;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -31,7 +34,8 @@ fn time_ms(minute: u64) -> u64 {
 
 fn settings(config: &str) -> Settings {
     let config = Config::parse(config).unwrap();
-    Settings::new(&config.title, config.alerts.clone().unwrap(), &config.place(ReachId(7)))
+    let [place, _] = config.place(ReachId(7)).public_and_duty();
+    Settings::new(&config.title, config.alerts.clone().unwrap(), &place)
 }
 
 fn signed(level_mm: i32) -> Outcome {

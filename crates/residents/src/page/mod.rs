@@ -75,6 +75,7 @@ struct Settings<'a> {
     usual_mm: Option<[i32; 2]>,
     hysteresis_mm: u32,
     all_clear_ms: u64,
+    all_clear_after_ms: u64,
     rehearsal: Option<AlertStatus>,
 }
 
@@ -98,8 +99,11 @@ struct Readings {
 #[derive(Serialize)]
 struct Bracketed {
     time_ms: u64,
-    /// The stage, if a bracket has had a part in it.
+    /// The stage, if a bracket has had a part in it, or its all clear will wait.
     stage_mm: Option<i32>,
+    /// When an all clear that had to wait was given.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cleared_ms: Option<u64>,
 }
 
 /// A reach's line in the plain table.
@@ -125,11 +129,11 @@ impl Reach {
     /// Changes whenever its `readings` do.
     fn version(&self) -> impl Hash + use<> {
         let (course, version) = (self.given.borrow().course, history::version(&self.archive));
-        let mut epochs = course.readings().map(|it| it.epoch);
+        let epochs = Vec::from_iter(course.readings().map(|it| it.epoch));
         // Nothing counts the reports as they arrive, and the page shows them only while no level is signed.
         let signed = course.latest.and_then(Evidence::signed);
         let second = signed.is_none_or(|it| it.epoch + 1 < version.1).then(this_second);
-        (version, [epochs.next(), epochs.next(), epochs.next()], second)
+        (version, epochs, second)
     }
 
     fn is_stale(&self, time_ms: u64) -> bool {
@@ -154,6 +158,7 @@ impl Reach {
             usual_mm: self.place.usual_mm,
             hysteresis_mm: self.place.hysteresis_mm,
             all_clear_ms: EXPIRE_MS,
+            all_clear_after_ms: self.place.all_clear_after_ms(),
             rehearsal: basin.rehearsal(),
         })
     }
@@ -162,7 +167,9 @@ impl Reach {
         let (latest, course) = (self.archive.latest(), self.course());
         let (way, earlier) = latest.and_then(|it| trend::of(&self.archive, it)).unzip();
         let has_bracket = course.readings().any(|it| it.bracket_mm.is_some());
-        let stage_mm = height(course.stage(&self.place)).filter(|_| has_bracket);
+        let stage_mm = height(course.stage(&self.place))
+            .filter(|_| has_bracket || self.place.all_clear_after_s > 0);
+        let cleared_ms = course.cleared_by(&self.place).map(|it| it.time_ms);
         let known = self.archive.latest_of_known_scale().map(|it| it.epoch);
         let mut stage_epochs = self.place.stage_epochs(&self.archive);
         if let Some(in_doubt) = latest.filter(|it| Some(it.epoch) > known) {
@@ -174,7 +181,11 @@ impl Reach {
             earlier,
             is_steady: way == Some(Way::Steady),
             turns: course.turns().filter_map(Evidence::signed).collect(),
-            bracketed: course.latest.map(|it| Bracketed { time_ms: it.time_ms, stage_mm }),
+            bracketed: course.latest.map(|it| Bracketed {
+                time_ms: it.time_ms,
+                stage_mm,
+                cleared_ms,
+            }),
             reports: Reports::of(&self.archive),
             stage_epochs,
         }

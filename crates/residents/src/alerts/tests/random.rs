@@ -96,7 +96,9 @@ fn check_warned(
     assert!(highest >= Some(owed.severity as usize), "a warning is hidden: {last}");
 }
 
-fn play(seed: u64) {
+fn play(seed: u64, wait_minutes: u64) {
+    let example = EXAMPLE
+        .replace("hysteresis_mm = 100", &format!("all_clear_after_s = {}", 60 * wait_minutes));
     let mut dice = Dice(ChaCha8Rng::seed_from_u64(seed));
     let mut relays = [(); 3].map(|()| Troubled {
         relay: Relay::new(),
@@ -104,10 +106,14 @@ fn play(seed: u64) {
         backup: Given::default(),
         is_cut_off: false,
     });
+    for it in relays.iter_mut().filter(|_| wait_minutes > 0) {
+        it.config.clone_from(&example);
+        it.relay.start_with(Given::default(), &example, 0);
+    }
     let (mut consumer, mut writers) = (Consumer::default(), BTreeMap::new());
     let (mut river, mut level_mm, mut is_silent) = (Vec::new(), CALM_MM, false);
     let restlessness = dice.pick(&[2, 10, 40]);
-    for minute in 0..FAULTS_END + 92 {
+    for minute in 0..FAULTS_END + 92 + wait_minutes {
         let has_faults = minute < FAULTS_END;
         if dice.percent(restlessness) || !has_faults {
             level_mm = if has_faults { dice.pick(&LEVELS_MM) } else { CALM_MM };
@@ -153,6 +159,7 @@ fn no_warning_is_hidden_lowered_or_left_standing_whatever_befalls_the_relays() {
     let rivers = std::env::var("BASIN_RIVERS").map_or(60, |it| it.parse().unwrap());
     for seed in 0..rivers {
         println!("river {seed}");
-        play(seed);
+        play(seed, 0);
+        play(seed, [3, 20, 45][seed as usize % 3]);
     }
 }
