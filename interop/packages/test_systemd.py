@@ -27,7 +27,7 @@ sources = ["{relay}"]
 def root(tmp_path):
     architecture = subprocess.check_output(["dpkg", "--print-architecture"], text=True).strip()
     (package,) = Path(os.environ["PACKAGES"]).glob(f"basin_*_{architecture}.deb")
-    include = "--include=systemd-sysv,dbus,adduser,procps,curl,mbpoll"
+    include = "--include=systemd-sysv,dbus,adduser,procps,curl,mbpoll,jq,gpg,gpg-agent,busybox"
     root = tmp_path / "root"
     subprocess.run([program("mmdebstrap"), "--variant=apt", include, "bookworm", root], check=True)
     shutil.copy(package, root / "basin.deb")

@@ -266,6 +266,8 @@ pub enum Warning {
     Displaced,
     #[error("the agency's system does not take this relay's notices: {0}")]
     NoticesFail(Detail),
+    #[error("its update: {0}")]
+    UpdateFailed(Detail),
 }
 
 /// What kind of warning or refusal an HTTP answer holds. `docs/serving.md` lists the names, which never change.
@@ -329,9 +331,10 @@ impl Warning {
             | ReportsUnwritten(_) | NoReceipts => Code::Disk,
             LacksHistory => Code::History,
             Conflict => Code::Conflict,
-            OtherVersions { .. } | VersionAwaitsOrder { .. } | NotReadyForVersion { .. } => {
-                Code::Version
-            }
+            OtherVersions { .. }
+            | VersionAwaitsOrder { .. }
+            | NotReadyForVersion { .. }
+            | UpdateFailed(_) => Code::Version,
             NoStages { .. } | Unwarned(_) | AlertsStopped => Code::CannotWarn,
             StagesUnstated { .. } | AlertsUnsaved | NoticesFail(_) => Code::AlertsAtRisk,
         }

@@ -1,4 +1,5 @@
 //! Trying the next program, so that a node announces it only while it works (O11).
+//! It also passes on what has kept `deploy/update/update` from installing a release.
 
 use std::convert::Infallible;
 use std::fs;
@@ -39,7 +40,10 @@ pub async fn watch(programs: &Programs, upkeep: &Upkeep) -> Infallible {
             }
             upkeep.set_next_version((verdict == Some(Ok(()))).then_some(NEXT));
         }
-        let warnings = Vec::from_iter(verdict.clone().and_then(Result::err));
+        let update = fs::read_to_string(programs.config.with_added_extension("update")).ok();
+        let update = update.filter(|it| !it.is_empty()).map(|it| Warning::UpdateFailed(it.into()));
+        let warnings =
+            Vec::from_iter(verdict.clone().and_then(Result::err).into_iter().chain(update));
         for reach in upkeep.reaches() {
             reach.archive.set_process_warnings("next program", warnings.clone());
         }

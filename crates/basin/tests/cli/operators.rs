@@ -63,14 +63,14 @@ fn the_debian_package_holds_a_program_its_manual_and_sound_hardened_units() {
     run("for stub in install ln sync systemctl; do cp stubs/adduser stubs/$stub; done");
     run("dpkg-deb --info basin_*.deb postinst | sed \"s|/usr/|$PWD/root/usr/|g\" >postinst");
     let added = run("PATH=$PWD/stubs:$PATH sh postinst configure");
-    for unit in run("ls root/lib/systemd/system | grep '@.service$'").lines() {
+    for unit in run("ls root/lib/systemd/system | grep '^basin-.*@.service$'").lines() {
         assert!(added.contains(&unit.replace("@.service", "\n")), "{unit}: {added}");
     }
 
     // The units name the installed program, which is not there.
     run("sed -i \"s|=/usr/bin/basin|=$PWD/root/usr/bin/basin|\" root/lib/systemd/system/*.service");
     let analyze = "SYSTEMD_UNIT_PATH=$PWD/root/lib/systemd/system: systemd-analyze";
-    for unit in run("ls root/lib/systemd/system | grep '@.service$'").lines() {
+    for unit in run("ls root/lib/systemd/system | grep '^basin-.*@.service$'").lines() {
         let unit = format!("root/lib/systemd/system/{unit}");
         assert_eq!(
             run(&format!("{analyze} verify --man=no --recursive-errors=no {unit} 2>&1")),
@@ -79,6 +79,10 @@ fn the_debian_package_holds_a_program_its_manual_and_sound_hardened_units() {
         // An exposure of 2.0, out of 10; a unit without any hardening has 9.6.
         run(&format!("{analyze} security --offline=yes --threshold=20 {unit}"));
     }
+    // The updater installs packages, so it is root. `interop/packages` runs it.
+    run("cd root; sed -i \"s|=/usr/share|=$PWD/usr/share|\" lib/systemd/system/update-*.service");
+    let updater = "root/lib/systemd/system/update-basin@.service root/lib/systemd/system/*.timer";
+    assert_eq!(run(&format!("{analyze} verify --man=no --recursive-errors=no {updater} 2>&1")), "");
 }
 
 /// The test plays a witness of an earlier release, as far as its answer to a knock, byte for byte.
