@@ -79,6 +79,12 @@ def test_csv_keeps_the_datum_as_text_and_still_verifies(basin: SmallBasin) -> No
     assert f"m above {DATUM}" in run("watch", basin.directory, "--count=1").stdout.decode()
 
 
+def test_a_step_has_a_highest_reading_on_each_datum_and_those_verify(basin: SmallBasin) -> None:
+    text = get(basin.url(f"/v1/reaches/r01/history.csv?{WHOLE}&step=4000000000&pick=max"))
+    assert [it["datum"] for it in rows_of(text)] == ["", f"'{DATUM}"]
+    assert run("verify", "--key", basin.directory / "key.pem", given=text).returncode == 0
+
+
 def test_an_export_names_the_datum_and_passes_the_audit_with_or_without_it(
     basin: SmallBasin,
 ) -> None:

@@ -1,13 +1,14 @@
 """What `basin fleet` makes of liars, and of a witness whose clock steps."""
 
 import json
+import re
 import subprocess
 import time
 from pathlib import Path
 
 from support.basin import SmallBasin, small_basin
 from support.clock import Clock
-from support.system import BASIN, free_port, wait_for
+from support.system import BASIN, free_port, get, wait_for
 
 PERIOD_S = 2
 
@@ -50,3 +51,22 @@ def test_a_moved_witness_is_up_again_after_its_clock_has_stepped_back(tmp_path: 
         wait_for("its fresh start", lambda: "stepped back" in log.read_text())
         fleet_after(basin, 4)
         wait_for("its return", lambda: fleet(basin)["witnesses_up"] == 4)
+
+
+def test_the_desk_sees_the_battery_and_the_signal_of_a_site_that_supplies_them(
+    tmp_path: Path,
+) -> None:
+    with small_basin(tmp_path) as basin:
+        for name, text in ("r01-s01", "battery_v = 12.6\nsignal_dbm = -87"), ("r01-s02", "x"):
+            basin.config_file(name).with_name("vitals.toml").write_text(text)
+        basin.up()
+
+        def shown() -> str:
+            command = [BASIN, "fleet", basin.directory, "--reach=r01"]
+            return subprocess.check_output(command, text=True)
+
+        wait_for("the figures", lambda: re.search(r"r01-s01 .* 12\.60 V +-87 dBm", shown()))
+        wait_for("the complaint", lambda: 'r01-s02: "vitals.toml gives no' in shown())
+        assert not re.search(r"r01-s0[23] .*dBm", shown())
+        metric = rb'^basin_station_claimed_battery_volts{.*"r01-s01".*} 12.6$'
+        wait_for("the metric", lambda: re.search(metric, get(basin.url("/metrics", "w1")), re.M))

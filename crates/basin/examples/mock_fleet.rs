@@ -63,6 +63,8 @@ fn station(reach: u16, seat: u16, began_ms: u64) -> StationHealth {
         disk_mb: 8000,
         data_kb: 1_400_000 + 3000 * u64::from(seat),
         up_s: 600_000,
+        battery_mv: None,
+        signal_dbm: None,
         warnings: Default::default(),
     };
     let since_ms = began_ms - if cause == Cause::Reporting { 600_000_000 } else { 1_500_000 };

@@ -8,6 +8,17 @@ use tokio::sync::watch;
 
 use crate::lock;
 
+/// What a site's own program has measured.
+#[derive(Clone, Copy)]
+pub(crate) struct SiteFigures {
+    pub battery_mv: Option<u16>,
+    pub signal_dbm: Option<i16>,
+}
+
+/// They are the machine's, so all of a process's reaches tell the same.
+pub(crate) static SITE_FIGURES: Mutex<SiteFigures> =
+    Mutex::new(SiteFigures { battery_mv: None, signal_dbm: None });
+
 /// Clones share everything.
 #[derive(Clone, Default)]
 pub struct Upkeep(Arc<Shared>);
@@ -37,6 +48,10 @@ impl Upkeep {
     /// Says which later version of the wire format has a working program on this machine (O11).
     pub fn set_next_version(&self, version: Option<u8>) {
         self.0.next_version.send_replace(version);
+    }
+
+    pub fn set_site_figures(&self, battery_mv: Option<u16>, signal_dbm: Option<i16>) {
+        *lock(&SITE_FIGURES) = SiteFigures { battery_mv, signal_dbm };
     }
 
     pub fn next_version(&self) -> Option<u8> {

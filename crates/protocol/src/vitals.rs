@@ -44,6 +44,9 @@ pub struct Vitals {
     /// What its links of this reach have carried in both directions, in the `up_s` since its start.
     pub data_kb: u64,
     pub up_s: u32,
+    /// These two are known only where the site supplies them.
+    pub battery_mv: Option<u16>,
+    pub signal_dbm: Option<i16>,
     /// For a witness: its votes wait too long for its disk. Others learn of that by its report.
     #[serde(skip)]
     pub is_disk_slow: bool,

@@ -268,6 +268,8 @@ pub enum Warning {
     NoticesFail(Detail),
     #[error("its update: {0}")]
     UpdateFailed(Detail),
+    #[error("vitals.toml gives no battery or signal: {0}")]
+    BadFigures(Detail),
 }
 
 /// What kind of warning or refusal an HTTP answer holds. `docs/serving.md` lists the names, which never change.
@@ -303,6 +305,7 @@ impl Warning {
         use Warning::*;
         match self {
             NoLevel(_) => Code::Gauge,
+            BadFigures(_) => Code::Other,
             Unreachable { .. }
             | OnSecondLink(_)
             | SecondLinkBroken { .. }

@@ -1,7 +1,7 @@
 //! A reach's history between two times, as CSV of any length.
 //!
 //! With `step` it has only signed rows, and a step without a row has no reading. So a relay that cannot
-//! tell which reading of some step is the first refuses, unless the client has asked for `unknown` rows.
+//! tell which reading of some step is the first, or the highest, refuses, unless the client has asked for `unknown` rows.
 
 use std::fmt::{self, Write};
 use std::io;
@@ -27,9 +27,30 @@ use super::turns::in_fallible_parts;
 /// About 40 KB, which is all the memory that a slow client holds.
 pub const PART_ROWS: u64 = 256;
 
+/// The search for a step's highest reading reads so many outcomes for one part.
+const PART_OUTCOMES: u64 = 4096;
+
+/// A parameter that was ignored would give the answer to another question.
 #[derive(Deserialize)]
-pub struct Step {
+#[serde(deny_unknown_fields)]
+pub struct Query {
+    // `Span` reads these two.
+    #[serde(rename = "from")]
+    _from: Option<String>,
+    #[serde(rename = "to")]
+    _to: Option<String>,
     step: Option<String>,
+    pick: Option<Pick>,
+    #[serde(default)]
+    unknown: UnknownRows,
+}
+
+/// Which reading stands for a step.
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Pick {
+    First,
+    Max,
 }
 
 pub fn step_ms(step: Option<&str>) -> Result<Option<u64>, Refusal> {
@@ -50,12 +71,6 @@ pub async fn past(archive: &Archive, epochs: Range<Epoch>) -> Result<Range<Epoch
     Ok(epochs.start.max(keyed(archive)?.first_epoch)..end)
 }
 
-#[derive(Deserialize)]
-pub struct Marks {
-    #[serde(default)]
-    unknown: UnknownRows,
-}
-
 #[derive(Clone, Copy, Default, PartialEq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 enum UnknownRows {
@@ -68,10 +83,12 @@ pub async fn csv(
     State(api): State<Arc<Api>>,
     Reach(archive): Reach,
     Params(span): Params<Span>,
-    Params(Step { step }): Params<Step>,
-    Params(Marks { unknown }): Params<Marks>,
+    Params(Query { step, pick, unknown, .. }): Params<Query>,
 ) -> Answer {
     api.require_relay()?;
+    if pick.is_some() && step.is_none() {
+        return Err(Refusal::bad_request("pick needs a step"));
+    }
     let (asked, step_ms) = (span.times()?.epochs(archive.schedule()), step_ms(step.as_deref())?);
     let file = format!("attachment; filename=\"{}-history.csv\"", archive.reach());
     let headers = [(CONTENT_TYPE, "text/csv; charset=utf-8".into()), (CONTENT_DISPOSITION, file)];
@@ -79,7 +96,16 @@ pub async fn csv(
     let unknown = step_ms.map_or(UnknownRows::Yes, |_| unknown);
     // An epoch that has only just ended may be left out, unless a later reading would pass for its step's first.
     let not_due = archive.first_not_due().max(archive.latest().map_or(0, |it| it.epoch));
-    let rows = Rows { epochs, archive, step_ms, unknown, in_doubt_until: 0, not_due };
+    let rows = Rows {
+        epochs,
+        archive,
+        step_ms,
+        pick,
+        unknown,
+        in_doubt_until: 0,
+        not_due,
+        kept: [None; 2],
+    };
     if let Some(epoch) = rows.unmarked_doubt().await {
         fetch(&api, &rows.archive, epoch..=epoch).await;
         if let Some(epoch) = rows.unmarked_doubt().await {
@@ -88,7 +114,8 @@ pub async fn csv(
     }
     let has_gaps =
         unknown == UnknownRows::Yes && newest_lacking(&rows.archive, &rows.epochs).is_some();
-    let body = in_fallible_parts([Ok(CSV_HEADER.into())].into_iter().chain(rows));
+    let header = pick.map_or(CSV_HEADER.into(), |_| CSV_HEADER.replace('\n', ",step_start\n"));
+    let body = in_fallible_parts([Ok(header)].into_iter().chain(rows));
     Ok(with_gaps_if(has_gaps, Cache::Never.on((headers, body))))
 }
 
@@ -125,6 +152,9 @@ struct Rows {
     archive: Archive,
     epochs: Range<Epoch>,
     step_ms: Option<u64>,
+    pick: Option<Pick>,
+    /// Of the step that is being searched: the highest reading so far, and the first epoch in doubt.
+    kept: [Option<(Epoch, Option<Outcome>)>; 2],
     /// The end of the last step that has had an `unknown` row.
     in_doubt_until: Epoch,
     unknown: UnknownRows,
@@ -132,10 +162,13 @@ struct Rows {
 }
 
 impl Rows {
-    /// An epoch that may have its step's first reading, and that the rows can neither give nor mark.
+    /// An epoch that may have the reading that stands for its step, and that the rows can neither give nor mark.
     async fn unmarked_doubt(&self) -> Option<Epoch> {
         let step_ms = self.step_ms.filter(|_| self.unknown == UnknownRows::No)?;
         let (schedule, mut left) = (self.archive.schedule(), self.epochs.clone());
+        if self.pick == Some(Pick::Max) {
+            return newest_lacking(&self.archive, &(left.start..left.end.min(self.not_due)));
+        }
         while let Some(gap) = newest_lacking(&self.archive, &left) {
             let before_ms = (schedule.tick_ms(gap) / step_ms * step_ms).checked_sub(1);
             left.end = before_ms.map_or(0, |it| schedule.epoch_at(it) + 1).clamp(left.start, gap);
@@ -188,6 +221,35 @@ impl Rows {
         }
         firsts
     }
+
+    /// Levels on two datums cannot be compared, so a step in which the datum changes has a row for each.
+    fn read_highest(&mut self, step_ms: u64) -> Vec<(Epoch, Option<Outcome>)> {
+        let (mut rows, mut spent) = (Vec::new(), 0);
+        while spent < PART_OUTCOMES && (rows.len() as u64) < PART_ROWS && !self.epochs.is_empty() {
+            let start = self.epochs.start;
+            let mut end = next_step(&self.archive, start, step_ms).min(self.epochs.end);
+            while let first = self.archive.first_on_the_datum_of(end - 1)
+                && (start + 1..end).contains(&first)
+            {
+                end = first;
+            }
+            let count = (end - start).min(PART_OUTCOMES);
+            spent += count;
+            for (epoch, outcome) in self.read(count) {
+                let level_mm = |it: Option<Outcome>| it?.level_mm();
+                if level_mm(outcome) > self.kept[0].and_then(|it| level_mm(it.1)) {
+                    self.kept[0] = Some((epoch, outcome));
+                } else if outcome.is_none() && self.casts_doubt(epoch) {
+                    self.kept[1].get_or_insert((epoch, None));
+                }
+            }
+            if self.epochs.start == end {
+                rows.extend(std::mem::take(&mut self.kept).into_iter().flatten());
+            }
+        }
+        rows.sort_by_key(|it| it.0);
+        rows
+    }
 }
 
 impl Iterator for Rows {
@@ -196,6 +258,7 @@ impl Iterator for Rows {
     fn next(&mut self) -> Option<Self::Item> {
         let outcomes = match self.step_ms {
             _ if self.epochs.is_empty() => return None,
+            Some(step_ms) if self.pick == Some(Pick::Max) => self.read_highest(step_ms),
             Some(step_ms) => self.read_steps(step_ms),
             None => self.read(PART_ROWS).collect(),
         };
@@ -205,6 +268,12 @@ impl Iterator for Rows {
                 return Some(Err(io::Error::other("an outcome cannot be read")));
             }
             write_csv_row(&mut text, self.archive.json(epoch, outcome));
+            // Reaches tick at different moments, and this is the same in all.
+            if let Some(step_ms) = self.step_ms.filter(|_| self.pick.is_some()) {
+                let start_ms = self.archive.schedule().tick_ms(epoch) / step_ms * step_ms;
+                text.pop();
+                text += &format!(",{:.3}\n", timestamp(start_ms));
+            }
         }
         Some(Ok(text))
     }

@@ -1,5 +1,6 @@
 //! Keys and outcomes.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,10 +13,11 @@ use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, VIA};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use basin_api::wire::{MAX_EPOCHS_PER_ANSWER, ReachJson, key_to_pem};
-use basin_archive::Archive;
+use basin_archive::{Archive, now_ms};
 use basin_reading::warning::Code;
-use basin_reading::{Epoch, Page, Schedule, SignedPage};
+use basin_reading::{Epoch, Page, ReachId, Schedule, SignedPage};
 use serde::Serialize;
+use serde_json::json;
 
 use super::answer::{Answer, Cache, Params, Reach, Refusal, Span, keyed, parse_number};
 use super::deferring::{ONLY_IF_CURRENT, with_gaps_if};
@@ -99,6 +101,29 @@ pub async fn latest(
         _ => "unknown".into(),
     };
     Ok(Cache::Until { due_ms, present_ms }.on(([("basin-scale", scale)], Json(latest))))
+}
+
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NoParameters {}
+
+/// Every reach's newest reading. It is built once a second at most, however many ask.
+pub async fn all_latest(
+    State(api): State<Arc<Api>>,
+    _: Params<NoParameters>,
+    sharing: Sharing,
+) -> Answer {
+    let list = || {
+        let lacking = api.archives.values().next().map(Archive::unavailable_reaches);
+        let mut all = BTreeMap::from_iter(lacking.into_iter().flatten().map(|it| (it.reach, None)));
+        all.extend(
+            api.archives.values().map(|it| (it.reach(), it.latest().filter(|_| it.is_current()))),
+        );
+        let entry =
+            |(reach, latest): (ReachId, _)| json!({ "reach": reach.to_string(), "latest": latest });
+        Ok(Cache::Polled.on(Json(Vec::from_iter(all.into_iter().map(entry)))))
+    };
+    sharing.answer("latest", now_ms() / 1000, list).await
 }
 
 pub fn require_current(archive: &Archive) -> Result<(), Refusal> {

@@ -1,7 +1,8 @@
 //! A daemon's slow chores, in a thread beside it: changing to the next wire format, deleting old
-//! history and reports, and copying spare reports.
+//! history and reports, copying spare reports, and reading the site's own figures.
 
 mod changeover;
+mod figures;
 mod programs;
 mod pruning;
 mod readiness;
@@ -33,6 +34,7 @@ pub fn start(role: Role, config: &Path) -> Result<Upkeep> {
         let client = Client::new(REQUEST_TIMEOUT);
         tokio::select! {
             never = readiness::watch(&programs, &upkeep) => match never {},
+            never = figures::watch(&upkeep, &config), if role == Role::Station => match never {},
             never = pruning::run(&client, &upkeep) => match never {},
             never = receipts::run(&client, &upkeep, &config), if role == Role::Witness => match never {},
             never = spares::run(&client, &upkeep), if role == Role::Witness => match never {},

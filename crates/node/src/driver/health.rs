@@ -12,6 +12,9 @@ use basin_reading::{Roster, Schedule};
 use basin_server::metrics;
 use basin_transport::Counters;
 
+use crate::lock;
+use crate::upkeep::{SITE_FIGURES, SiteFigures};
+
 const MB: u32 = 1_000_000;
 
 /// The middle of the next epoch to reach it. By then the reports have come, and the reading is
@@ -31,7 +34,10 @@ pub fn vitals(
     let disk = archive.disk().unwrap_or(DiskSpace { free_bytes: 0, size_bytes: 0 });
     let [disk_free_mb, disk_mb] = [disk.free_bytes, disk.size_bytes]
         .map(|bytes| (bytes / u64::from(MB)).try_into().unwrap_or(u32::MAX));
+    let SiteFigures { battery_mv, signal_dbm } = *lock(&SITE_FIGURES);
     Vitals {
+        battery_mv,
+        signal_dbm,
         version: Text::new(metrics::build()),
         gauge_fault: gauge_fault.map(Text::from),
         warnings: most_urgent(&archive.status().warnings),
@@ -92,7 +98,9 @@ pub fn samples(signed: &[u8], roster: &Roster) -> Option<Arc<[Sample]>> {
     Some(samples.into())
 }
 
-fn claims(vitals: &Vitals) -> [Sample; 4] {
+fn claims(vitals: &Vitals) -> impl Iterator<Item = Sample> + use<> {
+    let volts = |mv| Sample::new("basin_station_claimed_battery_volts", f64::from(mv) / 1000.0);
+    let signal = vitals.signal_dbm.map(|it| Sample::new("basin_station_claimed_signal_dbm", it));
     let bytes = |mb| f64::from(mb) * f64::from(MB);
     [
         Sample::new("basin_station_claimed_info", 1).of("version", &vitals.version),
@@ -100,6 +108,9 @@ fn claims(vitals: &Vitals) -> [Sample; 4] {
         Sample::new("basin_station_claimed_disk_size_bytes", bytes(vitals.disk_mb)),
         Sample::new("basin_station_claimed_data_bytes_total", vitals.data_kb as f64 * 1000.0),
     ]
+    .into_iter()
+    .chain(vitals.battery_mv.map(volts))
+    .chain(signal)
 }
 
 #[cfg(test)]

@@ -72,6 +72,62 @@ async fn the_csv_has_one_row_an_epoch_or_the_first_reading_of_each_step() {
 }
 
 #[tokio::test]
+async fn each_steps_highest_reading_is_given_with_the_steps_start_or_is_known_to_be_in_doubt() {
+    let (group, epochs) = (Group::on(SCHEDULE), FIRST..FIRST + 5000);
+    let level_mm = |epoch: Epoch| (epoch * 7919 % 1013) as i32 - 500;
+    let outcome = |epoch| match status(epoch) {
+        "signed" => Some(group.reading_of(epoch, level_mm(epoch))),
+        "missed" => Some((epoch, Outcome::Missed)),
+        _ => None,
+    };
+    let mut node = Node::keyed(1, &group, FIRST);
+    node.record(&Vec::from_iter(epochs.clone().filter_map(outcome)));
+    node.serve_with(Limits::node(32), |it| it.for_relay());
+    let get = async |from: Epoch, rest: String| {
+        let (from, to) = (time(from), time(epochs.end - 1));
+        let path = format!("/v1/reaches/r07/history.csv?from={from}&to={to}&pick=max&{rest}");
+        client().get(&node.member.http, &path).await.unwrap()
+    };
+    for step in [1, 7, 900, 86_400] {
+        let start = |epoch: &Epoch| SCHEDULE.tick_ms(*epoch) / 1000 / step * step * 1000;
+        let mut expected = Vec::new();
+        for of_step in Vec::from_iter(epochs.clone()).chunk_by(|a, b| start(a) == start(b)) {
+            let with = |wanted| of_step.iter().filter(move |it| status(**it) == wanted);
+            let highest = with("signed").min_by_key(|it| -level_mm(**it));
+            let rows = highest.into_iter().chain(with("unknown").next());
+            expected.extend(rows.map(|it| (*it, format!("{:.3}", timestamp(start(it))))));
+        }
+        expected.sort();
+        let body = get(FIRST, format!("step={step}&unknown=yes")).await.body;
+        let mut rows =
+            str::from_utf8(&body).unwrap().lines().map(|it| Vec::from_iter(it.split(',')));
+        assert_eq!(rows.next().unwrap()[8..], ["datum", "step_start"]);
+        let rows = rows.map(|it| (it[1].parse().unwrap(), it[9].to_owned()));
+        assert_eq!(Vec::from_iter(rows), expected, "step {step}");
+    }
+    // The first reading of that step is known, but the highest is not.
+    assert_eq!(get(FIRST, "step=900".into()).await.status, 503);
+    assert_eq!(get(FIRST + 18, "step=900".into()).await.status, 200);
+}
+
+#[tokio::test]
+async fn all_latest_levels_come_in_one_call_but_none_from_a_relay_that_is_behind() {
+    let group = Group::unhurried();
+    for is_current in [false, true] {
+        let mut node = Node::keyed(1, &group, group.now() - 9);
+        let reading = group.reading(group.now());
+        node.record(&[reading]);
+        if is_current {
+            node.catch_up();
+        }
+        node.serve_with(Limits::node(32), |it| it.for_relay());
+        let all: Value = client().get_json(&node.member.http, "/v1/latest").await.unwrap();
+        let latest = is_current.then(|| group.json(reading));
+        assert_eq!(all, serde_json::json!([{ "reach": "r07", "latest": latest }]));
+    }
+}
+
+#[tokio::test]
 async fn a_coverage_has_as_many_levels_as_times() {
     let (node, last) = (relay(), time(FIRST + EPOCHS - 1));
     node.record(&Group::on(SCHEDULE).readings(FIRST + 16..=FIRST + 17));
@@ -102,6 +158,9 @@ async fn epochs_takes_times_and_a_wrong_span_is_told_what_is_wrong() {
         (&format!("history.csv?from={second}&to={second}"), "from must be a time with its zone"),
         ("history.csv?from=2025-06-15&to=2025-06-15T20:00:00", "to must be a time with its zone"),
         ("history.csv?from=2025-06-16&to=2025-06-15", "from is after to"),
+        ("history.csv?from=2025-06-15&to=2025-06-15&step=9&stat=max", "unknown field `stat`"),
+        ("history.csv?from=2025-06-15&to=2025-06-15&step=9&pick=mean", "`first` or `max`"),
+        ("history.csv?from=2025-06-15&to=2025-06-15&pick=max", "pick needs a step"),
         ("history.csv?from=2025-06-15", "both from and to"),
         ("history.csv?from=2025-06-15&to=2025-06-15&step=0", "step must be at least 1"),
         ("history.csv?from=2025-06-15&to=2025-06-15&step=15m", "step must be a whole number"),

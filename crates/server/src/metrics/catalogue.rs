@@ -46,6 +46,8 @@ pub const HELP: &[(&str, &str)] = &[
     ("basin_station_claimed_disk_free_bytes", "Free space on the station's disk, by its own word."),
     ("basin_station_claimed_disk_size_bytes", "The size of the station's disk, by its own word."),
     ("basin_station_claimed_data_bytes_total", "Bytes on the station's links to witnesses since it started, in both directions, by its own word."),
+    ("basin_station_claimed_battery_volts", "The voltage of the station's battery, by its own word, if its site supplies that."),
+    ("basin_station_claimed_signal_dbm", "The strength of the station's radio signal, by its own word, if its site supplies that."),
     // Links of stations and witnesses.
     ("basin_sent_bytes_total", "Bytes sent to peers, with IP and UDP headers."),
     ("basin_received_bytes_total", "Bytes received from peers, with IP and UDP headers."),

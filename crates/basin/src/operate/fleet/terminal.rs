@@ -15,7 +15,16 @@ pub fn text(views: &[ReachView], in_detail: bool) -> String {
     parts.extend(views.iter().map(faults));
     parts.extend(words::advice_on_witnesses(views));
     for view in views.iter().filter(|_| in_detail) {
-        let header = ["STATION", "STATE", "DISK FREE*", "DATA*", "A MONTH*", "VERSION*"];
+        let header = [
+            "STATION",
+            "STATE",
+            "DISK FREE*",
+            "DATA*",
+            "A MONTH*",
+            "VERSION*",
+            "BATTERY*",
+            "SIGNAL*",
+        ];
         parts.push(table(header, view.stations.iter().map(station_row).collect()));
         let header = ["WITNESS", "DISK FREE*", "VERSION*", "STATE"];
         parts.push(table(header, view.witnesses.iter().map(witness_row).collect()));
@@ -55,10 +64,20 @@ fn faults(view: &ReachView) -> String {
     lines.join("\n")
 }
 
-fn station_row(StationView { name, state, version, says, .. }: &StationView) -> [String; 6] {
-    let [disk, data, month] =
-        [words::disk_free, words::data_used, words::data_a_month].map(|text| text(says.as_ref()));
-    [name.clone(), state.name().into(), disk, data, month, version.clone().unwrap_or(BLANK.into())]
+fn station_row(StationView { name, state, version, says, .. }: &StationView) -> [String; 8] {
+    let [disk, data, month, battery, signal] =
+        [words::disk_free, words::data_used, words::data_a_month, words::battery, words::signal]
+            .map(|text| text(says.as_ref()));
+    [
+        name.clone(),
+        state.name().into(),
+        disk,
+        data,
+        month,
+        version.clone().unwrap_or(BLANK.into()),
+        battery,
+        signal,
+    ]
 }
 
 fn witness_row(WitnessView { name, why, says, .. }: &WitnessView) -> [String; 4] {

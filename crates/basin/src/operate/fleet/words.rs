@@ -226,6 +226,15 @@ pub fn disk_free(says: Option<&Vitals>) -> String {
     says.filter(|it| it.disk_mb > 0).map_or(BLANK.into(), free)
 }
 
+pub fn battery(says: Option<&Vitals>) -> String {
+    says.and_then(|it| it.battery_mv)
+        .map_or(BLANK.into(), |mv| format!("{:.2} V", f64::from(mv) / 1e3))
+}
+
+pub fn signal(says: Option<&Vitals>) -> String {
+    says.and_then(|it| it.signal_dbm).map_or(BLANK.into(), |dbm| format!("{dbm} dBm"))
+}
+
 pub fn data_used(says: Option<&Vitals>) -> String {
     let used = |it: &Vitals| {
         format!("{} in {}", bytes(it.data_kb as f64 * 1e3), age(u64::from(it.up_s) * 1000))
