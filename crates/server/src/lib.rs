@@ -251,6 +251,7 @@ impl Server {
 fn router(api: Arc<Api>, further_routes: Router) -> Router {
     Router::new()
         .route("/v1/reaches", get(outcomes::reaches))
+        .route("/v1/latest", get(outcomes::all_latest))
         .route("/v1/reaches/{reach}/key.pem", get(outcomes::key))
         .route("/v1/reaches/{reach}/roster", get(present::roster))
         .route("/v1/reaches/{reach}/present", get(present::answers))

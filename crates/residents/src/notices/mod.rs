@@ -53,12 +53,13 @@ impl Notify {
 
     pub(crate) fn check(&self) -> Result<(), String> {
         let url = self.url.parse().ok().filter(|it: &Uri| it.scheme().is_some());
-        let authority = url.as_ref().and_then(Uri::authority).filter(|_| is_server(&self.url));
+        let authority = url.as_ref().and_then(Uri::authority);
+        let is_web = ["http://", "https://"].iter().any(|it| self.url.starts_with(it));
         match authority {
             Some(it) if it.as_str().contains('@') => {
                 Err("notify.url takes no user or password: give a `token_file`".into())
             }
-            Some(_) if ["http://", "https://"].iter().any(|it| self.url.starts_with(it)) => Ok(()),
+            Some(_) if is_web && is_server(&self.url) => Ok(()),
             _ => Err("notify.url must be like \"https://warnings.example.org/basin\"".into()),
         }
     }
