@@ -12,7 +12,9 @@ from support.system import ROOT, free_port, program
 
 def test_the_cache_serves_over_tls_and_its_links_lead_back_there(tmp_path: Path) -> None:
     certificate, key = tmp_path / "fullchain.pem", tmp_path / "privkey.pem"
-    request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=cache -addext subjectAltName=IP:127.0.0.1"
+    request = (
+        "req -x509 -newkey rsa:2048 -nodes -subj /CN=cache -addext subjectAltName=IP:127.0.0.1"
+    )
     make = [program("openssl"), *request.split(), "-out", certificate, "-keyout", key]
     subprocess.run(make, check=True, capture_output=True)
     address = f"127.0.0.1:{free_port()}"

@@ -57,7 +57,9 @@ class Site:
 
     def publish(self, package: str, patterns: str = "*1 r02-*", key: str = "releases") -> None:
         # apt goes by whole seconds.
-        command = f"sleep 1; /usr/share/basin/publish /srv/releases {key} '{patterns}' /{package}.deb"
+        command = (
+            f"sleep 1; /usr/share/basin/publish /srv/releases {key} '{patterns}' /{package}.deb"
+        )
         assert self.shell(command)
 
     def update(self) -> bool:
@@ -106,7 +108,9 @@ def test_a_station_installs_only_a_signed_release_that_works_and_no_epoch_is_los
         assert shell(f"systemctl enable update-basin@{STATION}.timer") is not None
         site.wait_until_well()
         assert shell("basin watch /var/lib/basin | head -n 3")
-        relay = shell("sed -n 's/^http = \"\\(.*\\)\"/\\1/p' /var/lib/basin/nodes/relay1/config.toml")
+        relay = shell(
+            "sed -n 's/^http = \"\\(.*\\)\"/\\1/p' /var/lib/basin/nodes/relay1/config.toml"
+        )
         reach = f"http://{relay.strip()}/v1/reaches/r01"
         first = json.loads(shell(f"curl -sf {reach}/latest"))["epoch"]
         version, pid = site.installed(), site.pid()
