@@ -17,7 +17,9 @@ SETUP = f"""
 dpkg --install /basin.deb
 basin init /var/lib/basin {REACH}
 cd /var/lib/basin; chgrp basin nodes; chmod g+rx . nodes
-for key in releases stranger; do gpg --batch --passphrase '' --quick-generate-key $key ed25519 sign never; done
+for key in releases stranger; do
+    gpg --batch --passphrase '' --quick-generate-key $key ed25519 sign never
+done
 mkdir -p /etc/basin /srv/releases /etc/systemd/system/update-basin@.service.d
 gpg --export releases >/etc/basin/release.gpg
 echo 'deb [signed-by=/etc/basin/release.gpg] http://127.0.0.1:8000 ./' >/etc/basin/update.list

@@ -119,7 +119,7 @@ impl Notifier {
             let newest_ms = judged.map(|it| it.time_ms).max(archive.latest().map(|it| it.time_ms));
             let now_ms = archive.present_ms();
             outbox.send_if_modified(|it| {
-                it.note_silence(subject, newest_ms, now_ms, silence_ms)
+                (!archive.has_closed() && it.note_silence(subject, newest_ms, now_ms, silence_ms))
                     | it.note_alerts(subject, &given.borrow(), now_ms)
                     | it.note_readings(subject, &readings)
             });

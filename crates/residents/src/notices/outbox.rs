@@ -117,7 +117,9 @@ impl Outbox {
     }
 
     pub fn remove(&mut self, id: &str) {
-        self.waiting.pop_front_if(|it| it.id == id);
+        if self.waiting.front().is_some_and(|it| it.id == id) {
+            self.waiting.pop_front();
+        }
     }
 
     fn push(&mut self, notice: Notice) {
