@@ -17,6 +17,9 @@ use basin_reading::{Epoch, NodeKey};
 
 use super::{NodeId, Promise, US_PER_MS, World};
 
+/// The end of a wait that has not begun.
+const NEVER: u64 = u64::MAX;
+
 #[derive(Default)]
 pub(super) struct Conduct {
     /// By station, epoch and level.
@@ -54,20 +57,23 @@ impl World {
         &mut self,
         (station, to): (NodeId, &[NodeKey]),
         echo: &Echo,
-        leaves_us: u64,
+        leaves_us: Option<u64>,
     ) {
         let (Proposal { epoch, generation, level_mm, .. }, node) =
             (&echo.proposal, self.node(station));
         let roster = self.rosters.get(*generation).map_or(self.roster_at(*epoch), |it| it);
         let new = Wait {
             under: (node.deaths_us.len(), *generation),
-            ends_us: leaves_us + roster.delta_ms() * US_PER_MS,
+            ends_us: leaves_us.map_or(NEVER, |it| it + roster.delta_ms() * US_PER_MS),
             has_sent_prevotes: echo.has_prevotes(),
             is_warned: false,
             told: BTreeSet::new(),
         };
         let (waits, name) = (&mut self.wiretap.conduct.waits, (station, *epoch, *level_mm));
         match waits.get_mut(&name).filter(|it| it.under == new.under) {
+            Some(wait) if wait.ends_us == NEVER => {
+                *wait = Wait { is_warned: wait.is_warned, told: wait.told.clone(), ..new }
+            }
             Some(wait) if wait.has_sent_prevotes || !new.has_sent_prevotes => {}
             Some(wait) if wait.ends_us <= self.now_us => {}
             Some(wait) => {
@@ -133,8 +139,9 @@ impl World {
         wait: &Wait,
     ) -> bool {
         let node = self.node(station);
-        let mut known = self.rosters.since(0).iter().take(node.amendments.len() + 1);
-        let Some(roster) = known.rfind(|it| it.from_epoch <= epoch) else { return false };
+        let known = self.rosters.since(0).iter().take(node.amendments.len() + 1);
+        let Some(roster) = known.clone().rfind(|it| it.from_epoch <= epoch) else { return false };
+        let coming = known.filter(|it| it.from_epoch > epoch).flat_map(|it| it.witness_keys());
         let is_unanimous = |permit: Settled<Verdict>| {
             let (vote, all) = (Vote(Phase::Precommit, permit.ballot()), &roster.witnesses);
             (permit.span.first, permit.value.level_mm()) == (epoch, Some(level_mm))
@@ -145,7 +152,7 @@ impl World {
         let by_ms = roster.schedule.tick_ms(epoch) - roster.delta_ms();
         roster.schedule.epoch_at(node.machine_ms(self.now_us)) == epoch
             && known_ms.is_some_and(|it| it.saturating_add_signed(node.clock_offset_ms) <= by_ms)
-            && wait.told.iter().all(|it| roster.witness_seat(it).is_some())
+            && coming.chain(wait.told.iter().copied()).all(|it| roster.witness_seat(&it).is_some())
             && load(&node.disk.values, &format!("permit-{epoch}")).any(is_unanimous)
     }
 

@@ -131,7 +131,9 @@ impl World {
                 levels.insert(echo.proposal.level_mm);
                 let process = self.nodes[from].process.as_ref();
                 let saved_us = process.map_or(0, |it| it.saved_for_us(self.now_us, bytes, lane));
-                self.note_echo((from, to), &echo, saved_us.max(self.now_us));
+                // An echo that is not repaired if it is lost begins no wait.
+                let leaves_us = (lane != Lane::Once).then(|| saved_us.max(self.now_us));
+                self.note_echo((from, to), &echo, leaves_us);
             }
             Ok(Message::ToWitness(ToWitness::Epochs(consensus::Message::Prevote(ballot, _)))) => {
                 self.audit_prevote(from, ballot);
@@ -176,10 +178,7 @@ impl World {
     fn audit_share(&mut self, signer: NodeId, to: &[NodeKey], reply: Reply) {
         let Reply { topic, sharing, share: Some((number, share)), .. } = reply else { return };
         let mut attempts = self.attempts(signer, to, (topic, sharing, number));
-        // A swap leaves the other stations in their seats.
-        let key = self.nodes[signer].member.key;
-        let seat =
-            self.rosters.last_listing(&key).and_then(|(roster, _)| roster.station_seat(&key));
+        let seat = self.seat_in(signer, sharing);
         attempts.retain(|attempt| seat.is_some_and(|it| attempt.signers().contains(it)));
         let (Some(seat), Some(newest)) = (seat, attempts.first()) else {
             return self.note_breach(Promise::SingleUseNonces, format!("{signer} signs unasked"));
@@ -198,6 +197,20 @@ impl World {
             let detail = format!("node {signer} gave two shares under one nonce");
             self.note_breach(Promise::SingleUseNonces, detail);
         }
+    }
+
+    /// By the roster of the sharing in this slot, since a resize moves seats. Of an erased or a forked
+    /// sharing, only the signer's own vault knows the roster.
+    fn seat_in(&self, signer: NodeId, slot: u64) -> Option<Seat> {
+        let node = &self.nodes[signer];
+        let settled = self.sharings().iter().find(|it| it.id.slot == slot).map(|it| it.generation);
+        let seat_under = |generation| self.rosters.get(generation)?.station_seat(&node.member.key);
+        settled
+            .and_then(seat_under)
+            .or_else(|| seat_under(node.disk.vault().share(slot)?.name.generation))
+            .or_else(|| {
+                self.rosters.last_listing(&node.member.key)?.0.station_seat(&node.member.key)
+            })
     }
 
     /// Notes a breach if the share fits nothing.
