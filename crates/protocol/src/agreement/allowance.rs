@@ -1,7 +1,7 @@
 //! Whose report or view a witness waits for, and for how long (A2, A3).
 //!
 //! A member is *awaited* if it was heard in one of the last two epochs, since a radio stalls for less
-//! than a period. Up to the last call, a station is awaited only for as long as it can pay by the [`Tariff`].
+//! than a period. Up to the last call, a station is awaited only for as long as it can pay by the [`tariff`].
 //!
 //! **Why liars cannot drain an honest station's balance.** A station pays only for the time that its own
 //! report was missing, counted from when the reports proved it to be late.
@@ -16,7 +16,7 @@ use std::sync::Arc;
 use basin_reading::{Epoch, Member, NodeKey};
 
 use super::Instance;
-use super::tariff::{Spent, Tariff};
+use super::tariff::{self, Spent};
 use crate::machine::{Action, Label, Saved};
 use crate::roster::KnownRoster;
 use crate::seats::{Seat, Seats};
@@ -126,8 +126,8 @@ impl Allowances {
         let accounts = keys(&roster.stations).map(|(seat, key)| {
             let (spent, waited_ms) = (self.spent(key), bill.wait.waited_ms.get(&seat));
             let spent =
-                waited_ms.map_or(spent, |ms| Tariff::WAIT.charge(spent, *ms, instance.wait_ms()));
-            (*key, if authors.contains(seat) { Tariff::WAIT.earn(spent) } else { spent })
+                waited_ms.map_or(spent, |ms| tariff::charge(spent, *ms, instance.wait_ms()));
+            (*key, if authors.contains(seat) { tariff::earn(spent) } else { spent })
         });
         self.accounts = accounts.filter(|it| it.1 > 0).collect();
     }
@@ -150,7 +150,7 @@ impl Allowances {
     /// A2: for how long the richest of these stations can pay. `None` if that is until the last call.
     pub(super) fn wait_limit_ms(&self, instance: &Instance, late: Seats) -> Option<u64> {
         let late = keys(&instance.roster.stations).filter(|it| late.contains(it.0));
-        Tariff::WAIT.limit_ms(late.map(|(_, key)| self.spent(key)).min()?, instance.wait_ms())
+        tariff::limit_ms(late.map(|(_, key)| self.spent(key)).min()?, instance.wait_ms())
     }
 
     /// A3: whether this station is awaited past the last call. One that went unheard lately may well be dead.
@@ -161,7 +161,7 @@ impl Allowances {
 
     /// The stations that have used up their allowance, for the operator to see.
     pub fn used_up(&self) -> Vec<NodeKey> {
-        let used_up = self.accounts.iter().filter(|(_, it)| Tariff::WAIT.is_empty(**it));
+        let used_up = self.accounts.iter().filter(|(_, it)| tariff::is_empty(**it));
         used_up.map(|(key, _)| *key).collect()
     }
 

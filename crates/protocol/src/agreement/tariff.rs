@@ -2,59 +2,43 @@
 //!
 //! Two liars that hold their reports back look just like two honest radios that stall, in any one epoch.
 //! But honest radios are seldom late. So each station has a balance, which a wait drains and which time
-//! fills. A short wait does little harm and costs next to nothing: the price rises with the square of the
-//! wait, as the risk of a late epoch does. `journal/allowance-for-lateness.md` has the figures.
+//! fills. A short wait does little harm and costs next to nothing: the price rises with the fourth power of
+//! the wait, as the risk of a late epoch does. `journal/the-price-of-a-wait.md` has the figures.
 
-/// A whole wait, and its price, in fixed point.
+/// A whole wait, from Δ to the last call, and its price, in fixed point.
 const WHOLE: u64 = 1 << 24;
-
-/// Running out of balance also costs the earnings of so many epochs. Otherwise a station that is nearly always
-/// late could spend each epoch's earnings in the next.
-const FINE_EPOCHS: u64 = 4;
+/// The most that a station can save.
+const SAVED: u64 = 6 * WHOLE;
+/// What it earns in an epoch. Radios that stall seven times as often as `field` ones can nearly always pay.
+const EARNED: u64 = WHOLE / 64;
+/// The further cost of running out. Otherwise a station that is nearly always late could spend each
+/// epoch's earnings in the next.
+const FINE: u64 = 4 * EARNED;
 
 /// How far a station's balance is below the most that it may save.
 pub type Spent = u32;
 
-/// The terms of the wait.
-#[derive(Clone, Copy, Debug)]
-pub struct Tariff {
-    /// A station can save the price of so many whole waits.
-    pub saved: u64,
-    /// It earns the price of one in so many epochs.
-    pub epochs_to_earn: u64,
+/// For how long the station can pay. `None` if that is the whole wait.
+pub fn limit_ms(spent: Spent, whole_ms: u64) -> Option<u64> {
+    let (balance, root) = (SAVED.saturating_sub(spent.into()), |it: u64| (it * WHOLE).isqrt());
+    (balance < WHOLE).then(|| root(root(balance)) * whole_ms / WHOLE)
 }
 
-impl Tariff {
-    /// From Δ to the last call. Radios that stall three times as often as `field` ones can afford it.
-    pub const WAIT: Self = Self { saved: 6, epochs_to_earn: 38 };
+/// Whether the station has no more than one epoch's earnings.
+pub fn is_empty(spent: Spent) -> bool {
+    u64::from(spent) + EARNED >= SAVED
+}
 
-    /// For how long the station can pay. `None` if that is the whole wait.
-    pub fn limit_ms(&self, spent: Spent, whole_ms: u64) -> Option<u64> {
-        let balance = (self.saved * WHOLE).saturating_sub(spent.into());
-        (balance < WHOLE).then(|| (balance * WHOLE).isqrt() * whole_ms / WHOLE)
-    }
+/// After an epoch in which the witness waited so long for the station.
+pub fn charge(spent: Spent, waited_ms: u64, whole_ms: u64) -> Spent {
+    let has_run_out = limit_ms(spent, whole_ms).is_some_and(|it| waited_ms >= it);
+    let square = |it: u64| it * it / WHOLE;
+    let price = square(square(waited_ms.min(whole_ms) * WHOLE / whole_ms.max(1)));
+    let spent = u64::from(spent) + price + if has_run_out { FINE } else { 0 };
+    spent.min(SAVED + FINE) as Spent
+}
 
-    /// Whether the station has no more than one epoch's earnings.
-    pub fn is_empty(&self, spent: Spent) -> bool {
-        u64::from(spent) + self.earned() >= self.saved * WHOLE
-    }
-
-    /// After an epoch in which the witness waited so long for the station.
-    pub fn charge(&self, spent: Spent, waited_ms: u64, whole_ms: u64) -> Spent {
-        let has_run_out = self.limit_ms(spent, whole_ms).is_some_and(|it| waited_ms >= it);
-        let share = waited_ms.min(whole_ms) * WHOLE / whole_ms.max(1);
-        let price = share * share / WHOLE;
-        let fine = FINE_EPOCHS * self.earned();
-        let spent = u64::from(spent) + price + if has_run_out { fine } else { 0 };
-        spent.min(self.saved * WHOLE + fine).try_into().unwrap_or(Spent::MAX)
-    }
-
-    /// After an epoch in which the station was heard.
-    pub fn earn(&self, spent: Spent) -> Spent {
-        spent.saturating_sub(self.earned() as Spent)
-    }
-
-    fn earned(&self) -> u64 {
-        WHOLE / self.epochs_to_earn
-    }
+/// After an epoch in which the station was heard.
+pub fn earn(spent: Spent) -> Spent {
+    spent.saturating_sub(EARNED as Spent)
 }

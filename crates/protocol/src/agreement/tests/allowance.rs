@@ -50,15 +50,15 @@ fn a2_stations_that_are_always_late_get_a_few_whole_waits_and_then_none() {
 }
 
 #[test]
-fn a2_a_station_earns_a_whole_wait_in_38_epochs_and_a_short_one_much_sooner() {
-    let closings = [10, 42].map(|timely_epochs| {
+fn a2_a_station_earns_a_whole_wait_in_64_epochs_and_a_short_one_much_sooner() {
+    let closings = [8, 68].map(|timely_epochs| {
         let mut rig = Rig::awaiting(0..8);
         (0..9).for_each(|_| _ = rig.with_late(5..8, 2000));
         (0..timely_epochs).for_each(|_| _ = rig.with_late(0..0, 0));
         assert_eq!(rig.allowances.used_up(), []);
         rig.with_late(5..8, 2000)
     });
-    assert!((LAST_CALL_MS / 3..LAST_CALL_MS / 2).contains(&closings[0]), "{closings:?}");
+    assert!((LAST_CALL_MS / 2..LAST_CALL_MS * 2 / 3).contains(&closings[0]), "{closings:?}");
     assert_eq!(closings[1], LAST_CALL_MS);
 }
 
