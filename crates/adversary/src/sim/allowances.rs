@@ -13,7 +13,7 @@ use super::{NodeId, Role, World};
 
 /// All amounts are in whole waits, from Δ to the last call.
 const SAVED: f64 = 6.0;
-const EARNED: f64 = 1.0 / 38.0;
+const EARNED: f64 = 1.0 / 64.0;
 /// For a wait that outlasts the balance.
 const FINE: f64 = 4.0 * EARNED;
 const EPOCHS_AWAITED: u64 = 2;
@@ -42,7 +42,7 @@ impl World {
         let share =
             now_ms.saturating_sub(timely_ms) as f64 / (instance.last_call_ms() - timely_ms) as f64;
         let Allowances { spent, prices, .. } = &mut self.wiretap.allowances;
-        let price = *prices.entry((epoch, pair)).or_insert(share.min(1.0).powi(2));
+        let price = *prices.entry((epoch, pair)).or_insert(share.min(1.0).powi(4));
         if price > (SAVED - spent.get(&pair).unwrap_or(&0.0)).max(0.0) {
             let record = self.history.epochs.get_mut(&epoch);
             record.into_iter().for_each(|it| _ = it.overdrawn.insert(station));
