@@ -40,7 +40,7 @@ pub struct Joining {
     pub permitted: BTreeSet<NodeKey>,
     /// It is known once there is a proposal.
     begin_ms: Option<u64>,
-    /// Until then the first coordinator keeps its calls back, unless the permit is unanimous (A6).
+    /// Until then it keeps its calls back, unless the permit is unanimous (A6).
     calls_by_ms: Option<u64>,
     /// It keeps the proposal back too, so that the permit and the calls share its packets.
     is_held_back: bool,
@@ -84,7 +84,10 @@ impl Joining {
         self.begin_ms = Some(if is_first { now_ms } else { join_ms });
         // Without the last precommit the stations must wait for Δ anyway, so this delays no share.
         let are_all_up = viewers.len() == roster.witnesses.len();
-        self.calls_by_ms = (is_first && are_all_up).then(|| now_ms + roster.delta_ms() / 2);
+        // After the overtime all begin at once, so any may be the first whose permit a station gets and keeps.
+        let by_ms = now_ms + roster.delta_ms() / 2;
+        let is_first = self.begin_ms < Some(by_ms);
+        self.calls_by_ms = (is_first && are_all_up).then_some(by_ms);
         // If the last precommit stays away, that delays the stations' wait. A late epoch has no time for it.
         self.is_held_back = expects_unanimity && now_ms < instance.last_call_ms();
         (self.shows_by_ms, self.grounded) = (Some(join_ms), Some(grounded.clone()));
