@@ -30,6 +30,8 @@ struct Echoed {
 pub struct Joining {
     /// The nonce that came with each station's report.
     pub offers: BTreeMap<NodeKey, Reply>,
+    /// The stations whose reports came after the last call.
+    pub latecomers: BTreeSet<NodeKey>,
     echoes: BTreeMap<NodeKey, Echoed>,
     /// By when each station has promised to echo or to ask, unless it holds a unanimous permit.
     pub promises: BTreeMap<NodeKey, u64>,
