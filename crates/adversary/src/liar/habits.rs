@@ -62,6 +62,9 @@ pub struct Habits {
     /// A spoiler answers so many of each coordinator's calls well in an epoch, before it spoils one.
     #[arg(long, default_value_t = Self::USUAL.good_answers)]
     pub good_answers: usize,
+    /// They stop spoiling at the deadline, so that the others' records stay clean for the next epoch.
+    #[arg(long)]
+    pub relent: bool,
     /// A lying witness votes as an honest one does, but sends its precommit so much later.
     #[arg(long)]
     pub precommit_after_ms: Option<u64>,
@@ -83,6 +86,7 @@ impl Habits {
         steady_spoilers: 0,
         hold: Hold::UntilSigned,
         good_answers: 0,
+        relent: false,
         precommit_after_ms: None,
     };
 

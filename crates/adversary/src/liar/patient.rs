@@ -61,6 +61,7 @@ impl Trick for Patient {
         }
         if let Message::ToStation(ToStation::Signing { call, .. }) = message
             && let Call { topic: Topic::Reading(epoch), attempt: Some(attempt), .. } = call
+            && !(plot.gang.habits.relent && *epoch < plot.epoch())
         {
             let habits = plot.gang.habits;
             let mut liars = plot.liars().iter().enumerate();
