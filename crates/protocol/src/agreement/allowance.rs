@@ -15,8 +15,8 @@ use std::sync::Arc;
 
 use basin_reading::{Epoch, Member, NodeKey};
 
+use super::Instance;
 use super::tariff::{self, Spent};
-use super::{Instance, StandIns};
 use crate::machine::{Action, Label, Saved};
 use crate::roster::KnownRoster;
 use crate::seats::{Seat, Seats};
@@ -76,7 +76,6 @@ pub struct Allowances {
     saved: Accounts,
     /// For each station, the last late epoch that gave it overtime, and how many count against it.
     late_epochs: BTreeMap<NodeKey, (Epoch, u8)>,
-    pub stand_ins: StandIns,
 }
 
 impl Allowances {

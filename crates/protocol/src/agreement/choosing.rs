@@ -266,14 +266,7 @@ impl Choosing {
     fn bids_at_ms(&self, at: Context) -> Option<u64> {
         let now = at.now;
         if !self.doubted.is_empty() && self.owes_a_first_bid() {
-            let tried_ms = self.retried_ms.map_or(0, |it| now.unix_ms_at(it));
-            let stand_in_ms = self.gathering.last_call_ms(now).filter(|it| tried_ms < *it);
-            return self
-                .doubted
-                .iter()
-                .map(|seat| self.doubts_until_ms(at, seat))
-                .chain(stand_in_ms)
-                .min();
+            return self.doubted.iter().map(|seat| self.doubts_until_ms(at, seat)).min();
         }
         let viewed_ms =
             self.viewed_ms.filter(|_| self.owes_a_first_bid() && !self.lacks_a_level)?;
@@ -321,16 +314,7 @@ impl Choosing {
             merged.extend(&held.first_of(held.authors()));
             level_of(&merged)
         });
-        let (mut doubted, mut level) = (level.as_ref().map(wanted).unwrap_or_default(), level);
-        if let Some((level_mm, reports)) = level.as_mut().filter(|_| !doubted.is_empty())
-            && self.gathering.last_call_ms(at.now).is_some_and(|it| it <= at.now.unix_ms)
-            && let late = at.awaited.stations.without(authors_of(reports))
-            && let Some(mm) =
-                at.allowances.stand_ins.level_mm((instance, &hindsight), reports, late)
-        {
-            (*level_mm, doubted) = (mm, Seats::default());
-        }
-        self.doubted = doubted;
+        self.doubted = level.as_ref().map(wanted).unwrap_or_default();
         let level = level.filter(|_| self.doubted.is_empty());
         (self.has_bid, self.lacks_a_level) = (level.is_some(), level.is_none());
         if let Some((level_mm, reports)) = level {

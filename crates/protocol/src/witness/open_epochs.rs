@@ -10,9 +10,7 @@ use super::epoch_order::awaited_by;
 use super::handover::Handover;
 use super::lines::Epochs;
 use super::{Witness, conflicts};
-use crate::agreement::{
-    Choosing, Context, Gathering, Grounded, Instance, Leftovers, StandIns, Step,
-};
+use crate::agreement::{Choosing, Context, Gathering, Grounded, Instance, Leftovers, Step};
 use crate::consensus::{Line, Span};
 use crate::enactment::scale_in_doubt_from;
 use crate::offence::Offence;
@@ -254,8 +252,6 @@ impl Witness {
             let (heard, is_signed) =
                 ((authors, choosing.viewers()), view.ledger.signed_mm(epoch).is_some());
             self.allowances.settle(choosing.instance(), heard, &choosing.bill, is_signed);
-            self.allowances.stand_ins =
-                StandIns::new(choosing.instance(), choosing.gathering.reports());
             effects.extend(self.allowances.save(epoch).map(Effect::Act));
             effects.extend(self.review_the_left_out(view, &choosing));
             self.stations_heard = authors.len();
