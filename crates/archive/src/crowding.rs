@@ -32,13 +32,18 @@ impl Archive {
 
     /// As [`Archive::save_reports`]. On a crowded disk only a new voucher is written before the reach's turn.
     pub fn save_reports_in_turn(&self) -> Result<(), StoreError> {
+        let Some(turn) = self.open_turn() else {
+            return self.voucher().map_or(Ok(()), |voucher| self.keep_voucher(voucher));
+        };
+        self.save_reports().inspect(|()| self.crowding().turn.store(turn, Relaxed))
+    }
+
+    /// `None` if the disk is crowded, and the reach has had its present turn.
+    pub(crate) fn open_turn(&self) -> Option<u64> {
         // The clock's turn saves the last reports before a silence. Theirs comes though the clock stands still.
         let newest = self.recent_report_counts().pop_last().map_or(0, |it| it.0);
         let turn_of = |epoch| (epoch + u64::from(self.reach().0)) / REPORT_EPOCHS_IN_A_TURN;
         let turn = turn_of(self.schedule().epoch_at(now_ms())) + turn_of(newest);
-        if self.is_crowded() && self.crowding().turn.load(Relaxed) == turn {
-            return self.voucher().map_or(Ok(()), |voucher| self.keep_voucher(voucher));
-        }
-        self.save_reports().inspect(|()| self.crowding().turn.store(turn, Relaxed))
+        (!self.is_crowded() || self.crowding().turn.load(Relaxed) != turn).then_some(turn)
     }
 }

@@ -83,7 +83,7 @@ fn record(reach: &Reach, reports: Vec<ReportEventJson>) -> Result<(), Untaken> {
         if !can_judge(&roster, &report) {
             return Err(Untaken::UnknownRoster);
         }
-        let news = genuine_news((archive, &roster), epoch, [&report]);
+        let news = genuine_news((archive, &reach.stations, &roster), epoch, [&report]);
         if !news.is_empty() {
             archive.record_reports(epoch, &news)?;
             without_a_reading.extend((!is_signed).then_some(epoch));

@@ -4,8 +4,9 @@
 //! So a source that leaves some out changes nothing while another is honest. What no stream has brought,
 //! as while the relay was down, it asks each source for ([`crate::report_gaps`]).
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
 use basin_api::ReportedEvents;
@@ -14,7 +15,9 @@ use basin_api::wire::{ReportEventJson, ReportJson, ReportsJson};
 use basin_archive::{Archive, StoreError};
 use basin_protocol::roster::KnownRoster;
 use basin_reading::warning::Warning;
-use basin_reading::{Epoch, SignedReport, SignedVoucher};
+use basin_reading::{
+    Epoch, MAX_STATIONS, NodeKey, PreparedStation, ReportChecker, SignedReport, SignedVoucher,
+};
 use tokio::sync::watch;
 
 use crate::notices::change_or_beat;
@@ -83,10 +86,25 @@ async fn take_live(reach: &Arc<Reach>, epoch: Epoch, events: &[ReportEventJson])
 
 fn news_among(reach: &Reach, epoch: Epoch, events: &[ReportEventJson]) -> Vec<SignedReport> {
     genuine_news(
-        (&reach.archive, &reach.roster_at(epoch)),
+        (&reach.archive, &reach.stations, &reach.roster_at(epoch)),
         epoch,
         events.iter().map(|it| &it.report),
     )
+}
+
+/// The keys of a reach's stations, prepared for checking their reports.
+#[derive(Default)]
+pub struct Stations(Mutex<BTreeMap<NodeKey, Option<Arc<PreparedStation>>>>);
+
+impl Stations {
+    fn prepared(&self, key: NodeKey) -> Option<Arc<PreparedStation>> {
+        let mut all = lock(&self.0);
+        // Leavers' keys pile up. Those that are still needed are soon prepared again.
+        if all.len() > 2 * MAX_STATIONS {
+            all.clear();
+        }
+        all.entry(key).or_insert_with(|| PreparedStation::new(key).map(Arc::new)).clone()
+    }
 }
 
 /// The claims that the archive lacks, and that a station of the epoch's roster has signed.
@@ -94,17 +112,23 @@ fn news_among(reach: &Reach, epoch: Epoch, events: &[ReportEventJson]) -> Vec<Si
 /// A bad signature is not held against the source. Witnesses check by ZIP 215, so an honest one may pass
 /// on a liar's signature that the strict check here, and so an outside library, refuses.
 pub fn genuine_news<'a>(
-    (archive, roster): (&Archive, &KnownRoster),
+    (archive, stations, roster): (&Archive, &Stations, &KnownRoster),
     epoch: Epoch,
     claims: impl IntoIterator<Item = &'a ReportJson, IntoIter: Clone>,
 ) -> Vec<SignedReport> {
+    static CHECKER: LazyLock<ReportChecker> = LazyLock::new(ReportChecker::default);
     let (held, claims) = (archive.reports(epoch), claims.into_iter());
     let lacking =
         roster.stations.iter().filter(|it| held.iter().all(|held| held.station != it.key));
-    let news = lacking.filter_map(|station| {
-        Some(claims.clone().find(|it| it.station == station.name)?.signed_by(station.key))
-    });
-    news.filter(|it| it.verify(roster.charter_scope.0, epoch, roster.annex.scale).is_ok()).collect()
+    let news = Vec::from_iter(lacking.filter_map(|station| {
+        let claim = claims.clone().find(|it| it.station == station.name)?;
+        Some((stations.prepared(station.key)?, claim.signed_by(station.key)))
+    }));
+    if news.is_empty() {
+        return Vec::new();
+    }
+    let claims = news.iter().map(|(station, report)| (&**station, *report));
+    CHECKER.genuine((roster.charter_scope.0, epoch, roster.annex.scale), claims)
 }
 
 /// Whether this roster can tell a genuine report from a forged one. If not, the source goes by another
@@ -150,7 +174,8 @@ fn record(
         }
         let roster = reach.roster_at(json.outcome.epoch);
         is_judged &= json.reports.iter().all(|it| can_judge(&roster, it));
-        let news = genuine_news((archive, &roster), json.outcome.epoch, &json.reports);
+        let news =
+            genuine_news((archive, &reach.stations, &roster), json.outcome.epoch, &json.reports);
         if !news.is_empty() {
             reach.fetched_reports.note(json.outcome.epoch);
             archive.record_reports(json.outcome.epoch, &news)?;
@@ -168,7 +193,7 @@ pub async fn keep_saving(reach: Arc<Reach>) {
         let save = tokio::select! {
             biased;
             _ = syncs.changed() => Archive::sync_reports,
-            () = until_unsaved(&reach, &mut changes) => Archive::save_reports,
+            () = until_unsaved(&reach, &mut changes) => Archive::save_reports_in_turn,
         };
         let archive = reach.archive.clone();
         let Ok(saved) = reach.disk.aside(move || save(&archive)).await else { return };
@@ -184,7 +209,7 @@ pub async fn keep_saving(reach: Arc<Reach>) {
 async fn until_unsaved(reach: &Reach, changes: &mut watch::Receiver<()>) {
     loop {
         change_or_beat(changes, SAVE_EVERY).await;
-        if reach.archive.has_unsaved_reports() || lock(&reach.unsaved).is_some() {
+        if reach.archive.has_reports_to_save() || lock(&reach.unsaved).is_some() {
             return;
         }
     }

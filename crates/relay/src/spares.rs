@@ -16,7 +16,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 pub use crate::reports::Untaken;
-use crate::reports::{genuine_news, is_own};
+use crate::reports::{Stations, genuine_news, is_own};
 
 /// Before each question. Checking an answer takes about 70 ms, so a day of one reach takes two minutes.
 const PAUSE: Duration = Duration::from_millis(250);
@@ -64,6 +64,7 @@ fn record(
     window: Range<Epoch>,
     answer: Vec<ReportsJson>,
 ) -> Result<(), Untaken> {
+    let stations = Stations::default();
     for json in answer
         .into_iter()
         .filter(|it| window.contains(&it.outcome.epoch))
@@ -74,7 +75,7 @@ fn record(
         {
             archive.keep_voucher(signed.into())?;
         }
-        let news = genuine_news((archive, rosters.at(epoch)), epoch, &json.reports);
+        let news = genuine_news((archive, &stations, rosters.at(epoch)), epoch, &json.reports);
         if !news.is_empty() {
             archive.record_reports(epoch, &news)?;
         }

@@ -56,7 +56,7 @@ pub async fn save_spare_reports(archives: &[Archive]) {
         sleep(EVERY.mul_f64(at as f64 / archives.len() as f64)).await;
         while archive.has_spare_reports() {
             sleep(EVERY).await;
-            if !was_failing && !archive.has_unsaved_reports() {
+            if !was_failing && !archive.has_reports_to_save() {
                 continue;
             }
             let own = archive.clone();

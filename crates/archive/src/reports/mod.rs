@@ -119,12 +119,13 @@ impl Archive {
         self.write_reports(epoch, reports)
     }
 
-    /// Whether there may be anything to save. It never waits for the disk.
-    pub fn has_unsaved_reports(&self) -> bool {
+    /// Whether [`Archive::save_reports_in_turn`] may have work, or late reports wait. It never waits for the disk.
+    pub fn has_reports_to_save(&self) -> bool {
         let (held, place) = (self.held_reports(), self.report_files().zip(self.voucher()));
         place.is_some_and(|(files, voucher)| !files.vouchers.has(&voucher))
             || !held.late.is_saved()
-            || lock(&held.recent).values().any(|it| it.saved < it.reports.len())
+            || self.open_turn().is_some()
+                && lock(&held.recent).values().any(|it| it.saved < it.reports.len())
     }
 
     /// Writes what has been published since the last call to the files.

@@ -81,6 +81,18 @@ impl Watcher {
         newest.or(known)
     }
 
+    /// For how long only news can change anything: until the next tick, if the running epoch has been judged and no
+    /// message stands.
+    pub fn rest_ms(&self, clock_ms: u64) -> u64 {
+        let schedule = self.archive.schedule();
+        let (running, last) = (schedule.epoch_at(clock_ms), self.given.alerts.back());
+        let is_at_rest = self.common.as_ref().is_some_and(|it| it.next == running + 1)
+            && self.waiting_since_ms.is_none()
+            && last
+                .is_none_or(|it| !it.is_warning() && it.heading().sent_ms + EXPIRE_MS < clock_ms);
+        if is_at_rest { schedule.deadline_ms(running).saturating_sub(clock_ms) } else { 0 }
+    }
+
     /// Blocks while it reads the disk.
     pub fn step(&mut self, clock_ms: u64, uptime_ms: u64) {
         let latest = self.newest_evidence(clock_ms, uptime_ms);
