@@ -3,6 +3,7 @@
 
 mod among_liars;
 mod calibrations;
+mod closing;
 mod crashes;
 mod days;
 mod hidden_locks;

@@ -1,4 +1,4 @@
-//! A reach grows and shrinks under one key (O15).
+//! A reach grows and shrinks under one key (O15), and closes (O16).
 
 use serde_json::Value;
 
@@ -76,4 +76,46 @@ fn o15_a_slip_in_a_row_that_adds_or_drops_is_refused() {
         rig.refuses("swap b --list slip.csv --lower-threshold", &[clue]);
     }
     assert_eq!(rig.processes().len(), 8, "a newcomer was provisioned");
+}
+
+#[test]
+fn o16_a_closed_reach_raises_no_alarm_and_its_history_outlasts_every_member() {
+    let rig = Rig::signing(
+        "--reaches 2 --stations 3 --witnesses 4 --relays 1 --period-ms 1000 --delta-ms 80",
+    );
+    rig.write("close.csv", "action,reach,value\nclose,r01,\n");
+    rig.refuses("swap b --list close.csv", &["for-good"]);
+    rig.write("close.csv", "action,reach,value\nclose,r01,for-good\n");
+    rig.ok("swap b --list close.csv");
+    eventually("the stations' rest", || {
+        rig.read("b/nodes/r01-s01/log").contains("the reach has closed").then_some(())
+    });
+    let end = eventually("the list", || {
+        rig.get_json("relay1", "/v1/reaches")?[0]["closed_from"].as_u64()
+    });
+    let is_served = || {
+        for path in
+            ["/healthz", "/v1/reaches/r01/roster", &format!("/v1/reaches/r01/epochs/{}", end - 1)]
+        {
+            eventually(path, || rig.get("relay1", path));
+        }
+        assert_eq!(rig.status("relay1", &format!("/v1/reaches/r01/epochs/{end}")), 404);
+        assert_eq!(rig.get_json("relay1", "/healthz").unwrap()["warnings"], serde_json::json!([]));
+        assert!(rig.get("relay1", "/").unwrap().contains("CLOSED"));
+    };
+    is_served();
+    assert_eq!(rig.get_json("w1", "/healthz").unwrap()["warnings"], serde_json::json!([]));
+    assert!(rig.ok("status b").contains("closed"));
+    assert!(!rig.ok("fleet b").contains("r01"));
+    rig.ok("swap b --list close.csv");
+    rig.refuses("swap b --out r01-s01 --in r01-s04", &["closed"]);
+    rig.ok("set b --tolerance-mm 600");
+
+    rig.ok("down b");
+    rig.ok("up b --detach");
+    is_served();
+    (1..=4).for_each(|it| rig.kill(&format!("w{it}")));
+    rig.write("r01.jsonl", &rig.ok("export b --reach r01"));
+    rig.write("key.pem", &rig.get("relay1", "/v1/reaches/r01/key.pem").unwrap());
+    rig.ok("audit --key key.pem r01.jsonl");
 }

@@ -1,0 +1,64 @@
+//! A reach closes for good (O16).
+
+use basin_adversary::liar::Strategy;
+use basin_adversary::sim::Plan;
+use basin_reading::Page;
+
+use super::*;
+
+/// Returns the first epoch that the reach never has.
+fn close(world: &mut World) -> u64 {
+    send(world, vec![Change::Close.into()]);
+    let end = world.await_enactment();
+    assert_eq!((end - world.first_epoch().unwrap()) % Page::EPOCHS, 0);
+    end
+}
+
+fn run_to(world: &mut World, epoch: u64) {
+    world.run_to_ms(world.charter.schedule.tick_ms(epoch));
+}
+
+fn holds_a_secret(world: &World, id: NodeId) -> bool {
+    world.node(id).disk.values.keys().any(|it| it.is_secret())
+}
+
+#[test]
+fn o16_a_reach_ends_with_a_signed_page_destroys_its_key_and_falls_silent() {
+    for strategy in [Strategy::Silent, Strategy::Patient, Strategy::Plead] {
+        let mut world = World::signing(Plan::of(6, 5));
+        world.form_gang(&[0, 1, 6], strategy);
+        let (first, end) = (world.epoch(), close(&mut world));
+        run_to(&mut world, end + 30);
+        assert_eq!(world.latencies(first..end).missed, 0);
+        for id in [2, 3, 4, 5, 7, 8, 9, 10] {
+            let archive = &world.node(id).disk;
+            assert_eq!(archive.outcomes.keys().last(), Some(&(end - 1)), "{strategy}, node {id}");
+            assert!(
+                archive.pages.contains_key(&(end - Page::EPOCHS)) && !holds_a_secret(&world, id),
+                "{strategy}, node {id}"
+            );
+        }
+        world.restart(7);
+        world.run_epochs(1);
+        world.lose(|sent, message| {
+            assert!([0, 1, 6].contains(&sent.from), "node {} sends {message:?}", sent.from);
+            true
+        });
+        world.run_epochs(5);
+    }
+}
+
+#[test]
+fn o16_a_witness_that_has_missed_the_closing_learns_of_it_from_those_at_rest() {
+    let mut world = World::signing(Plan::of(4, 5));
+    world.run_epochs(3);
+    world.crash(8);
+    let end = close(&mut world);
+    run_to(&mut world, end + 30);
+    world.restart(8);
+    world.run_epochs(3);
+    assert!(holds_a_secret(&world, 8), "it waits for the last page");
+    world.set_clock(8, 24 * 60 * MINUTE_MS as i64);
+    world.run_epochs(2);
+    assert!(!holds_a_secret(&world, 8));
+}
