@@ -179,6 +179,9 @@ export class Gauge {
       return { ...none, level: "Forged", check: "✕ Signature failed. Do not trust this source." };
     }
     const level = `${metres(this.latest.level_mm)} m`;
+    if (this.state === "stale" && this.info.closed) {
+      return { ...none, level, stage: "CLOSED", check: `⚠ ${duration(this.age_ms)} old. This reach is no longer measured.` };
+    }
     if (this.state === "stale") {
       // It is only a hint, since a server could also be replaying old readings.
       const isFlowing =

@@ -71,8 +71,9 @@ fn check_health(api: &Api) -> Result<(), Refusal> {
     }
     let awaits_founders =
         |it: &Archive| api.new_reaches.contains(&it.reach()) && it.keyed().is_none();
-    if let Some(behind) = api.archives.values().find(|it| !it.is_healthy() && !awaits_founders(it))
-    {
+    // Relays keep a closed reach's history. A witness that lacks some can no longer fetch it.
+    let is_excused = |it: &Archive| awaits_founders(it) || (it.has_closed() && !api.is_relay());
+    if let Some(behind) = api.archives.values().find(|it| !it.is_healthy() && !is_excused(it)) {
         return Err(Refusal::unavailable(format!("not caught up on {}", behind.reach()))
             .coded(Code::NotCaughtUp));
     }
@@ -81,6 +82,8 @@ fn check_health(api: &Api) -> Result<(), Refusal> {
 
 fn warnings(archive: &Archive) -> Vec<Warning> {
     let mut warnings = archive.status().warnings.clone();
+    // Its stations are silent and its shares are gone, as ordered.
+    warnings.retain(|_| !archive.has_closed());
     if archive.conflicts() > 0 {
         warnings.push(Warning::Conflict);
     }
@@ -186,6 +189,13 @@ fn samples(archive: &Archive, is_relay: bool) -> Vec<Sample> {
         ("basin_archive_conflicts_total", archive.conflicts().into()),
         ("basin_archive_damaged_records_total", archive.damaged_records().into()),
     ];
+    if archive.has_closed() {
+        own.retain(|(name, _)| {
+            name.ends_with("_total") || (is_relay && *name == "basin_caught_up")
+        });
+        own.push(("basin_closed", 1));
+        return own.into_iter().map(|(name, value)| Sample::new(name, value as f64)).collect();
+    }
     if !is_relay {
         own.push(("basin_stations_heard", status.stations_heard as i128));
     }

@@ -40,31 +40,33 @@ struct Listed {
     reach: ReachJson,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     unavailable: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    closed_from: Option<Epoch>,
 }
 
 pub async fn reaches(State(api): State<Arc<Api>>, sharing: Sharing) -> Answer {
     let entry = |archive: &Archive| {
         let (keyed, Schedule { period_ms, phase_ms }) = (archive.keyed()?, archive.schedule());
         let (reach, first_epoch) = (archive.reach(), keyed.first_epoch);
-        Some(ReachJson { reach, public_key: keyed.key, period_ms, phase_ms, first_epoch })
+        let reach = ReachJson { reach, public_key: keyed.key, period_ms, phase_ms, first_epoch };
+        Some(Listed { reach, unavailable: false, closed_from: archive.closed_from() })
     };
     let mut lacking =
         api.archives.values().next().map(Archive::unavailable_reaches).unwrap_or_default();
     lacking.retain(|it| !api.archives.contains_key(&it.reach));
     let list = || {
-        let open = api
-            .archives
-            .values()
-            .filter_map(entry)
-            .map(|reach| Listed { reach, unavailable: false });
-        let mut all = Vec::from_iter(
-            open.chain(lacking.iter().map(|&reach| Listed { reach, unavailable: true })),
-        );
+        let open = api.archives.values().filter_map(entry);
+        let mut all = Vec::from_iter(open.chain(lacking.iter().map(|&reach| Listed {
+            reach,
+            unavailable: true,
+            closed_from: None,
+        })));
         all.sort_by_key(|it| it.reach.reach);
         Json(all)
     };
     let keys: u64 = api.archives.values().map(Archive::key_revision).sum();
-    let version = (keys, Vec::from_iter(lacking.iter().map(|it| it.reach.0)));
+    let closed = api.archives.values().filter_map(Archive::closed_from).count();
+    let version = (keys, closed, Vec::from_iter(lacking.iter().map(|it| it.reach.0)));
     sharing.answer("reaches", version, || Ok(Cache::Polled.on(list()))).await
 }
 
@@ -138,7 +140,9 @@ pub async fn one(
 ) -> Answer {
     let epoch = parse_number("the epoch", &epoch)?;
     if place(&archive, epoch..=epoch).await?.epochs.is_empty() {
-        return Err(Refusal::not_found("the epoch is before first_epoch, or still open"));
+        return Err(Refusal::not_found(
+            "the epoch is before first_epoch, or still open, or after the reach has closed",
+        ));
     }
     let mut outcome = archive.outcome(epoch);
     if outcome.is_none() {
@@ -274,6 +278,7 @@ async fn place(archive: &Archive, asked: RangeInclusive<Epoch>) -> Result<Placed
     let earliest = archive.earliest_epoch();
     let first = earliest.unwrap_or(0).max(*asked.start());
     let mut last = first.saturating_add(MAX_EPOCHS_PER_ANSWER - 1).min(*asked.end());
+    last = last.min(archive.closed_from().map_or(Epoch::MAX, |it| it - 1));
     let last_begun = || archive.schedule().epoch_at(archive.present_ms());
     // An epoch that begins while the witnesses fail to answer is not waited for as well.
     let mut running = last_begun();

@@ -152,3 +152,28 @@ fn k7_leftovers_under_the_roster_before_hide_no_lie() {
         page.scorecard.score_of(&liar)
     );
 }
+
+/// Four stations have become ten, of which three may lie. Three of the first four do, and so do the witnesses.
+#[test]
+fn o15_no_station_signs_a_level_of_the_former_size_once_its_limit_has_ended() {
+    let gets_a_share = [20, 31].map(|epochs_since| {
+        let (mut world, witnesses) = (signing(Plan::of(4, 4)), [4, 5, 6, 7]);
+        let (growth, newcomers) = world.resize(&[], 6);
+        world.order_changes(vec![growth]);
+        let epoch = world.await_enactment() + epochs_since;
+        world.run_to_ms(tick_ms(&world, epoch));
+        assert_eq!(world.sharings().len(), 1);
+        drop_where(&mut world, |_, _, it| {
+            matches!(it, Message::ToWitness(ToWitness::Report { .. }))
+        });
+        suborn(&mut world, &[0, 1, 2, 4, 5, 6, 7]);
+        let lies = Vec::from_iter((0..3).map(|liar| world.forge_report(liar, epoch, 9000)));
+        let permit = world.forge_permit((&witnesses[..3], 0), (epoch, 9000), lies);
+        world.run_for_ms(100);
+        let signed =
+            world.call_to_sign(4, &Vec::from_iter(newcomers.iter().map(|id| (*id, &permit))));
+        world.run_for_ms(6 * DELTA_MS);
+        !signed().is_empty()
+    });
+    assert_eq!(gets_a_share, [true, false]);
+}

@@ -66,6 +66,7 @@ struct Settings<'a> {
     period_ms: u64,
     phase_ms: u64,
     stale_after_ms: u64,
+    closed: bool,
     narrow_mm: u32,
     tolerance_mm: Option<u32>,
     stages: &'a [Stage],
@@ -111,6 +112,7 @@ struct Row<'a> {
     place: &'a Place,
     latest: Option<Reading>,
     stale: bool,
+    closed: bool,
     trend: &'static str,
     /// Of the latest reading, however old.
     stage: Option<&'a Stage>,
@@ -149,6 +151,7 @@ impl Reach {
             period_ms: schedule.period_ms,
             phase_ms: schedule.phase_ms,
             stale_after_ms: stale_after_ms(&self.archive),
+            closed: self.archive.has_closed(),
             narrow_mm: NARROW_MM,
             tolerance_mm: roster.as_ref().map_or(Some(0), |it| it.settings.tolerance_mm),
             stages: &self.place.stages,
@@ -218,6 +221,7 @@ impl Reach {
             place: &self.place,
             latest,
             stale: latest.is_some_and(|latest| self.is_stale(latest.time_ms)),
+            closed: self.archive.has_closed(),
             trend: trend.map_or("", |(way, _)| way.word()),
             cannot_warn: !self.place.stages.is_empty()
                 && newest.is_some_and(|it| stage_epochs.is_empty() || stage_epochs.end <= it),

@@ -10,6 +10,7 @@ pub const HELP: &[(&str, &str)] = &[
     ("process_resident_memory_bytes", "Memory that the process holds."),
     // Stations, witnesses and relays.
     ("basin_caught_up", "1 if the server has caught up on the reach, so that clients can rely on it."),
+    ("basin_closed", "1 for a reach that has closed, which has no other gauges but a relay's basin_caught_up."),
     ("basin_warnings", "Conditions that need an operator. basin status prints them."),
     ("basin_latest_level_mm", "The level of the newest signed reading."),
     ("basin_latest_timestamp_seconds", "The tick of the newest signed reading, in Unix time."),

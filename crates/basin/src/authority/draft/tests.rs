@@ -360,3 +360,26 @@ fn a_cancellation_is_late_for_an_unsent_retire_that_has_erased_the_old_shares() 
     };
     assert_eq!([[member(4).key].into(), BTreeSet::new()].map(passes), [false, true]);
 }
+
+#[test]
+fn o15_added_stations_bring_their_tables_in_one_step_that_follows_the_swaps() {
+    let add = |name: &str| Action::AddStation(Newcomer::Named(name.into()));
+    let mut rows = vec![add("s7"), add("s8"), Action::DropStation("s2".into()), swap("s1", "s6")];
+    rows.extend([calibrate("s6", 6), calibrate("s7", 7)]);
+    let refusal = plan_in(&calibrated(), &idle(), &rows).err().unwrap();
+    assert!(refusal.to_string().contains("s8 could report nothing without a table"));
+
+    rows.push(calibrate("s8", 8));
+    let Draft { list, fresh, .. } = plan_in(&calibrated(), &idle(), &rows).unwrap();
+    assert_eq!((silent(&calibrated(), &list), fresh), (vec![0; 2], vec![0, 1]));
+    assert_eq!(list.steps[1].conditions.after, [0].into());
+
+    // A later list repeats the step whole, and the same rows take its place.
+    let standing = waiting(&changes(&list));
+    for later in [&[][..], &rows] {
+        assert_eq!(
+            changes(&plan_in(&calibrated(), &standing, later).unwrap().list),
+            changes(&list)
+        );
+    }
+}
