@@ -10,6 +10,7 @@ The older entries that are linked here argue with four witnesses. With five, mos
 | Case | Why it stays |
 |---|---|
 | A station that is configured wrongly, and that nobody has checked, reports a wrong or old level | Forced. The swapped value is a level too, and a dead logger's file is a recording, which must replay. To refuse every unchecked station would stop those that are right: [decision](gauges-are-checked-once.md) |
+| Liars make epochs of a steep flood late | Forced while a slow radio is awaited until 3,950 ms: [the floor, and the two ways round it](the-floor-after-the-overtime.md) |
 | The scorecard misses a drift, or flags a sound gauge | Forced while the lags are unknown: [case 13](limits-checked.md). The one flag in 320 trials is not forced, and [the rules that were tried](scoring-by-medians.md) did not end it |
 | A dam that was paused with all its clocks shows an old level | Choice, where [no hypervisor shows the pause](a-roster-endorsed-by-the-last.md#a-paused-dam). It looks like a dam whose sources are silent for a second. To ask the witnesses at each poll would blind it whenever none answers: [argument](wrong-answers-that-stay.md) |
 | A message stands until it expires, after its consumer has changed relays | Forced while the relays cannot reach each other, since CAP ends a message only by its name: [options](levels-without-reports.md#messages-that-another-relay-has-written). That a relay without a flood does not ask its peers is a choice, which saves a request a second for each reach |
