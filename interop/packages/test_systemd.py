@@ -46,14 +46,15 @@ def booted(root):
 
         def shell(script):
             enter = "nsenter", "--all", f"--target={int(init)}", "sh", "-ec", script
-            result = subprocess.run(enter, stdout=subprocess.PIPE, text=True)
+            own_tmp = os.environ | {"TMPDIR": "/tmp"}
+            result = subprocess.run(enter, stdout=subprocess.PIPE, text=True, env=own_tmp)
             return result.stdout if result.returncode == 0 else None
 
         try:
             wait_for("the boot", lambda: shell("systemctl is-active multi-user.target"))
             yield shell
         finally:
-            print(shell("journalctl --unit 'basin-*' --lines 40"))
+            print(shell("journalctl --unit '*basin*' --lines 40"))
             container.terminate()
             container.wait(PATIENCE_S)
 

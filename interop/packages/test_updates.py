@@ -17,6 +17,9 @@ SETUP = f"""
 dpkg --install /basin.deb
 basin init /var/lib/basin {REACH}
 cd /var/lib/basin; chgrp basin nodes; chmod g+rx . nodes
+# As `basin join` lays a site out.
+cp charters/r01.toml nodes/{STATION}
+sed -i 's/^charter = .*/charter = "r01.toml"/' nodes/{STATION}/config.toml
 for key in releases stranger; do
     gpg --batch --passphrase '' --quick-generate-key $key ed25519 sign never
 done
