@@ -31,15 +31,12 @@ printf '[Service]\\nEnvironment=BASIN_TRIAL_S=40 BASIN_DOWNLOAD_KB_S=0\\n' \\
 systemd-run busybox httpd -f -p 127.0.0.1:8000 -h /srv/releases
 """
 PROGRAM = "usr/bin/basin"
-STATION_UNIT = "lib/systemd/system/basin-station@.service"
+SANDBOX = "lib/systemd/system/basin-.service.d/common.conf"
 # What is wrong with each release, and what the desk is then told.
 BAD_RELEASES = [
     (f"cp /bin/false {PROGRAM}", "fails its check"),
     (f"printf '#!/bin/sh\\n[ $1 != station ]\\n' >{PROGRAM}", "went back, since it stopped"),
-    (
-        f"sed -i 's/^SupplementaryGroups.*/RestrictAddressFamilies=none/' {STATION_UNIT}",
-        "went back, since it stopped",
-    ),
+    (f"sed -i 's/AF_INET AF_INET6//' {SANDBOX}", "went back, since it stopped"),
     (
         f"printf '#!/bin/sh\\n[ $1 != station ] || sleep 1d\\n' >{PROGRAM}",
         "went back, since it was offline",

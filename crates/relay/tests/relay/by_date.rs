@@ -88,7 +88,7 @@ async fn each_steps_highest_reading_is_given_with_the_steps_start_or_is_known_to
         let path = format!("/v1/reaches/r07/history.csv?from={from}&to={to}&pick=max&{rest}");
         client().get(&node.member.http, &path).await.unwrap()
     };
-    for step in [1, 7, 900, 86_400] {
+    for step in [13, 60, 900, 86_400] {
         let start = |epoch: &Epoch| SCHEDULE.tick_ms(*epoch) / 1000 / step * step * 1000;
         let mut expected = Vec::new();
         for of_step in Vec::from_iter(epochs.clone()).chunk_by(|a, b| start(a) == start(b)) {

@@ -156,6 +156,13 @@ impl Given {
         {
             stage = Some(reached);
         }
+        // The readings that held the stage may be on an earlier datum. The all clear then waits from this one's first.
+        let first_ms = self.course.readings().map(|it| it.time_ms).min().unwrap_or(latest.time_ms);
+        if stage.is_none()
+            && latest.time_ms.saturating_sub(first_ms) < settings.place.all_clear_after_ms()
+        {
+            stage = stages.iter().find(is_reached);
+        }
         // New settings alone lower no warning: that takes a newer reading.
         let is_lower = |before: &Stage| {
             severity(stage) < Some(before.severity)

@@ -77,6 +77,22 @@ fn a_stage_keeps_its_hysteresis_across_a_calibration() {
 }
 
 #[test]
+fn a_calibration_does_not_cut_the_wait_for_the_all_clear_short() {
+    let waiting = |config: &str| config.replace("hysteresis_mm = 100", "all_clear_after_s = 2400");
+    let (mut relay, mut consumer) = (Relay::steady(18), Consumer::default());
+    calibrate(&relay);
+    relay.learn(18..20, CALM_MM);
+    relay.restart(&waiting(EXAMPLE), 0);
+    assert_eq!(consumer.poll(&mut relay, 19), [MAJOR]);
+    relay.restart(&waiting(&converted()), 20);
+    for minute in 20..65 {
+        relay.learn(minute..minute + 1, ZERO_MM + CALM_MM);
+        let standing = if minute < 60 { &[MAJOR][..] } else { &NONE };
+        assert_eq!(consumer.poll(&mut relay, minute), standing, "{minute}");
+    }
+}
+
+#[test]
 fn a_peers_warning_does_not_make_a_lower_datum_pass_for_a_fall() {
     let lower = EXAMPLE.replace("level_mm = 6000", "level_mm = 5900");
     let lower = lower.replace("hysteresis_mm", "datum = 'NAVD88'\nhysteresis_mm");

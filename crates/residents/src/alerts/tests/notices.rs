@@ -136,7 +136,8 @@ fn settings_that_would_tell_nobody_are_refused() {
     }
     let dir = TempDir::new().unwrap();
     let (path, token) = (dir.path().join("residents.toml"), dir.path().join("token"));
-    std::fs::write(&path, config().replace("[notify]", "[notify]\ntoken_file = 'token'")).unwrap();
+    std::fs::write(&path, config().replacen("[notify]", "[notify]\ntoken_file = 'token'", 1))
+        .unwrap();
     let load = || Config::load(&path, &[ReachId(7)]).map_err(|it| it.to_string());
     assert!(load().unwrap_err().contains("token_file"));
     std::fs::write(&token, "Bearer secret\n").unwrap();
