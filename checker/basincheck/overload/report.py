@@ -66,7 +66,10 @@ def timeliness(span: Span, arrivals: Arrivals, reaches: list[Reach], scene: Scen
     lines = [f"{span.title}: {arrivals.describe(reaches, span.began_ms, span.epochs)}"]
     lines.append(f"  on time, of {len(reaches)}: {' '.join(map(str, counts))}")
     if span.times and span.times > 1:
-        lines.append(f"  that is {mean(counts) * span.times / len(reaches):.0%} of the capacity")
+        whole, late = (
+            mean(it) * span.times / len(reaches) for it in (counts, counts[len(counts) // 2 :])
+        )
+        lines.append(f"  that is {whole:.0%} of the capacity, and {late:.0%} in the second half")
     kinds = sorted({scene.kind(it.reach) for it in reaches})
     for kind in kinds if len(kinds) > 1 else []:
         alike = [it for it in reaches if scene.kind(it.reach) == kind]
