@@ -219,6 +219,9 @@ async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Resul
         let mut has_backed_up = false;
         if let Ok(EventJson { outcome, clock_ms: Some(clock_ms), parked, .. }) = event.json() {
             reach.parked.set(source, parked);
+            if parked {
+                reach.services.overloaded.note(source);
+            }
             let shown_ms = clock_ms.saturating_sub(opened.elapsed().as_millis() as u64);
             opened_ms = shown_ms.max(opened_ms);
             // The source's clock can make the first seem so, and the relay's the second.

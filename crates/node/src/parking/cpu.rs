@@ -18,7 +18,10 @@ const MEMORY: f64 = 3.0 * PERIOD as f64;
 /// A witness that gets its usual CPU has so many reviews to work off a backlog.
 const PATIENCE: u32 = 3 * PERIOD;
 /// After so many reviews without a backlog, the supply is presumed to be a tenth more.
-const PROBE: f64 = 6.0 * PERIOD as f64;
+const PROBE: f64 = 8.0 * PERIOD as f64;
+/// A late epoch costs more than a timely one, so a backlog can feed itself. Each review of one that lasts sets this
+/// part of the places aside, up to the second part. They come back as slowly as a mean changes.
+const SPARED: (f64, f64) = (0.07, 0.35);
 /// Threads that take under so many times their CPU time for their work are not being held back.
 const UNHINDERED: f64 = 2.0;
 
@@ -40,6 +43,8 @@ pub struct Cpu {
     /// `None` while there is room for every reach.
     supply: Option<Supply>,
     cost: f64,
+    /// The part of the places that is set aside.
+    spared: f64,
     /// A witness that is behind with fewer cores than this has lost some, and does not wait.
     needed_cores: f64,
     /// Of the last period, the newest first.
@@ -61,7 +66,9 @@ struct Supply {
 impl Cpu {
     pub fn places(&self) -> Option<f64> {
         let presumed = 1.0 + 0.1 * (f64::from(self.reviews_ahead) / PROBE).powi(4);
-        self.supply.map(|it| (USED * presumed * it.cores / self.cost).max(LEAST_PLACES))
+        self.supply.map(|it| {
+            (USED * presumed * (1.0 - self.spared) * it.cores / self.cost).max(LEAST_PLACES)
+        })
     }
 
     pub fn has_just_fallen_behind(&self) -> bool {
@@ -85,6 +92,11 @@ impl Cpu {
             false => (0, self.reviews_ahead + 1),
         };
         self.measure_the_cost(load);
+        self.spared = match self.supply {
+            None => 0.0,
+            Some(_) if self.reviews_behind > 2 => (self.spared + SPARED.0).min(SPARED.1),
+            Some(_) => self.spared * (1.0 - 1.0 / MEMORY),
+        };
         // Half a period is quick, and yet leaves out a moment in which the process was stopped.
         let (cores, busy) = (self.mean(2, |it| it.cores), self.mean(2, |it| it.busy_threads));
         let now = Supply { cores, slowness: busy / cores };
@@ -109,13 +121,16 @@ impl Cpu {
             || load.cores.max(self.mean(2, |it| it.cores)) < self.needed_cores
     }
 
-    /// A backlog says nothing of the cost, unless it lasts.
+    /// A backlog says nothing of the cost unless it lasts, and then overstates it. A clear fall is taken at once.
     fn measure_the_cost(&mut self, load: Load) {
         let (cost, recent) = (load.cores / load.kept_up.max(1.0), self.recent_cost());
         let has_lasted = load.is_behind && self.reviews_behind.is_multiple_of(PATIENCE);
-        let has_halved = !self.was_lately_behind() && recent < self.cost / 2.0;
-        if self.cost == 0.0 || has_lasted || has_halved {
+        if self.cost == 0.0 || has_lasted && self.supply.is_none() {
             self.cost = recent;
+        } else if has_lasted {
+            self.cost = recent.clamp(self.cost, 1.25 * self.cost);
+        } else if !self.was_lately_behind() && recent < 0.65 * self.cost {
+            self.cost = 1.2 * recent;
         } else if !load.is_behind {
             self.cost += (cost.min(2.0 * self.cost) - self.cost) / MEMORY;
         }

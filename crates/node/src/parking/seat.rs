@@ -41,6 +41,8 @@ pub struct Seat {
     /// Why, and from which epoch on.
     parked: Option<(Means, Epoch)>,
     parked_epochs: u64,
+    /// As of its last report.
+    pub received_packets: u64,
     /// It is parked until the next tick.
     pub is_about_to_wake: bool,
     /// Since its last report, it has been parked here or at too many others.
@@ -67,6 +69,7 @@ impl Seat {
             parked_epochs,
             has_woken,
             late_epochs,
+            received_packets: 0,
             is_about_to_wake: false,
         }
     }

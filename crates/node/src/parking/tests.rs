@@ -133,7 +133,10 @@ fn l3_four_fifths_of_the_cpu_go_to_timely_epochs_and_all_are_served_once_the_cor
     {
         let mut witness = Witness::in_calm(has_a_quota);
         let kept_up = witness.run(4.0 / times, 60);
-        assert!(mean(&kept_up) > 0.8 * REACHES / times, "{times}, {has_a_quota}: {kept_up:?}");
+        assert!(
+            mean(&kept_up[12..]) > 0.8 * REACHES / times,
+            "{times}, {has_a_quota}: {kept_up:?}"
+        );
         assert!(witness.served < 1.1 * REACHES / times);
         witness.run(8.0, if has_a_quota || times < 2.0 { 16 } else { 1 });
         assert_eq!(witness.cpu.places(), None, "{times}, {has_a_quota}");
@@ -163,12 +166,11 @@ fn l3_a_witness_with_room_parks_nothing_for_a_burst_or_a_pause() {
 }
 
 #[test]
-fn l3_a_backlog_leaves_the_places_that_fit() {
+fn l3_the_places_that_fit_come_back_after_a_backlog() {
     let mut witness = Witness::in_calm(false);
-    for _ in 0..10 {
-        witness.run(2.0, 1);
-        assert!((400.0..510.0).contains(&witness.served), "{}", witness.served);
-    }
+    let kept_up = witness.run(2.0, 30);
+    assert!(kept_up.iter().all(|it| *it > 280.0), "{kept_up:?}");
+    assert!(kept_up[10..].iter().all(|it| *it > 400.0), "{kept_up:?}");
 }
 
 /// The reaches on time in each period. A link that is a tenth too full loses enough to make all late.
