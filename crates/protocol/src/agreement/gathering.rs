@@ -31,6 +31,8 @@ pub struct Gathering {
     direct: BTreeSet<NodeKey>,
     /// A1: those of their reports that the other witnesses have yet to be sent.
     unpassed: ReportList,
+    /// Once there is a proposal: when to pass those on, and how long the next ones wait.
+    pause_ms: Option<(u64, u64)>,
     /// The monotonic time at which it first held an honest station's report for certain.
     tick_proved_ms: Option<u64>,
     held: HeldStations,
@@ -47,6 +49,7 @@ impl Gathering {
             forgers: Vec::new(),
             direct: BTreeSet::new(),
             unpassed: Vec::new(),
+            pause_ms: None,
             tick_proved_ms: None,
             held: HeldStations::default(),
             last_call: LastCall::default(),
@@ -67,7 +70,7 @@ impl Gathering {
         let unpassed = Vec::from_iter(all.filter_map(|(old, it)| Some((seat(old)?, it))));
         let (mut reports, held) = (Reports::default(), self.held.reseated(seat));
         reports.extend(&unpassed);
-        let mut gathering = Self { instance, reports, unpassed, held, ..self };
+        let mut gathering = Self { instance, reports, unpassed, held, pause_ms: None, ..self };
         for (from, (came, report)) in off_scale {
             if gathering.on_report(came, from, report).is_err() {
                 gathering.forgers.push(from);
@@ -145,6 +148,10 @@ impl Gathering {
         self.note_the_tick(now);
         self.last_call.on_report(&self.instance, now, from);
         if self.direct.insert(from) || is_new {
+            if let Some((at_ms, next_ms)) = self.pause_ms.as_mut().filter(|it| it.0 <= now.unix_ms)
+            {
+                (*at_ms, *next_ms) = (now.unix_ms + *next_ms, 2 * *next_ms);
+            }
             // It passes on only what it keeps, since the others may then cite that without its signature.
             self.unpassed.extend(self.reports.get(seat, report.level_mm).map(|it| (seat, it)));
         }
@@ -240,7 +247,14 @@ impl Gathering {
     /// A1: when to pass reports on. Before Δ a healthy epoch's views do that.
     pub(super) fn passes_on_at_ms(&self) -> Option<u64> {
         let has_a_batch = self.batch.as_ref().is_some_and(|it| !it.is_empty());
-        (has_a_batch || !self.unpassed.is_empty()).then(|| self.instance.timely_ms())
+        let paused_ms = self.pause_ms.map_or(0, |(at_ms, _)| at_ms);
+        (has_a_batch || !self.unpassed.is_empty()).then(|| self.instance.timely_ms().max(paused_ms))
+    }
+
+    /// A1: further reports change no level. So they go in batches, with a pause that doubles, or each late
+    /// liar would cost every pair of witnesses two messages.
+    pub fn on_proposal(&mut self) {
+        self.pause_ms.get_or_insert((0, self.instance.hops_ms(2)));
     }
 
     pub(super) fn take_unpassed(&mut self) -> ReportList {

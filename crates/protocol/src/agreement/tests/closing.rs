@@ -160,3 +160,17 @@ fn known_issue_the_slowest_epoch_among_seven_witnesses_ends_by_its_deadline() {
     let instance = Instance::new(EPOCH, &rosters);
     assert!(instance.last_call_ms() + instance.hops_ms(43) < instance.deadline_ms(), "it is late");
 }
+
+#[test]
+fn a1_after_the_proposal_reports_are_passed_on_in_batches_with_a_pause_that_doubles() {
+    let mut rig = Rig::awaiting(0..0);
+    rig.hear(reports(0..5)).run_to(500).choosing.gathering.on_proposal();
+    for (seat, at_ms) in [(5, 500), (6, 550), (7, 650)] {
+        rig.run_to(at_ms).hear(reports([seat]));
+    }
+    let passed = rig.run_to(2000).sent.iter().filter_map(|(at_ms, to, step)| match step {
+        Step::Reports(list) if *to == 1 => Some((*at_ms, list.len())),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(passed), [(500 + DELTA_MS, 2), (650 + 2 * DELTA_MS, 1)]);
+}
