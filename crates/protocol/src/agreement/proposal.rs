@@ -24,6 +24,7 @@ pub struct Proposal {
     pub epoch: Epoch,
     pub generation: u64,
     pub level_mm: i32,
+    /// Or every witness's precommit in that round, which shows as much, since each rests on such prevotes.
     pub prevotes: Signatures,
 }
 
@@ -66,7 +67,10 @@ impl Proposal {
     }
 
     pub(crate) fn check_prevotes(&self, roster: &KnownRoster) -> Result<(), Offence> {
-        roster.check_votes(&self.prevote(), &self.prevotes)
+        let prevote @ Vote(_, ballot) = self.prevote();
+        let are_precommits = self.prevotes.0.len() == roster.witnesses.len()
+            && roster.check_votes(&Vote(Phase::Precommit, ballot), &self.prevotes).is_ok();
+        if are_precommits { Ok(()) } else { roster.check_votes(&prevote, &self.prevotes) }
     }
 }
 

@@ -21,9 +21,12 @@ impl Station {
         &mut self,
         view: View,
         from: NodeKey,
-        shown: Grounded,
+        mut shown: Grounded,
         precommits: Option<Precommits>,
     ) -> Result<Vec<Effect>, Offence> {
+        if let Some(it) = precommits.as_ref().filter(|_| shown.proposal.prevotes.0.is_empty()) {
+            shown.proposal.prevotes = it.votes.clone();
+        }
         let (proposal, rosters) = (&shown.proposal, &view.known.rosters);
         // The signature may overtake the proposal. The echo then spares the station further copies.
         let is_wanted = takes_part(view, proposal.epoch) || is_signable(view, proposal.epoch);
@@ -47,14 +50,19 @@ impl Station {
             let permit = permit_of(checked)?.map(keep);
             return Ok(Self::on_rival(view, shown.proposal)?.into_iter().chain(permit).collect());
         }
-        if !view.known.history.proposals.of(proposal.epoch).any(|held| held == proposal) {
+        let permit = permit_of(&shown)?;
+        let unanimous = permit.as_ref().filter(|it| is_unanimous(view, it, &BTreeSet::new()));
+        let is_checked =
+            view.known.history.proposals.of(proposal.epoch).any(|held| held == proposal)
+                || unanimous.map(Permit::settled).is_some_and(|it| {
+                    (it.generation, &it.votes) == (proposal.generation, &proposal.prevotes)
+                });
+        if !is_checked {
             proposal.check(rosters)?;
         }
         shown.reports.check(&instance, proposal.level_mm, &mut self.key_points)?;
         seen.into_iter().for_each(|it| it.extend(shown.reports.levels_mm()));
-        let permit = permit_of(&shown)?;
-        let is_unanimous =
-            permit.as_ref().is_some_and(|it| is_unanimous(view, it, &BTreeSet::new()));
+        let is_unanimous = unanimous.is_some();
         if is_unanimous {
             self.promise.on_unanimous_permit(&instance, view.now.unix_ms);
         }

@@ -237,6 +237,21 @@ fn a6_a_share_follows_the_echo_by_delta_and_the_saved_permit() {
 }
 
 #[test]
+fn a5_only_every_witnesss_precommit_in_round_0_stands_for_the_prevotes() {
+    let show = |round, voters| {
+        let mut bench = Bench::new();
+        let (mut shown, scope) = (bench.grounded(7), bench.roster().scope);
+        let Vote(_, mut ballot) = shown.proposal.prevote();
+        (ballot.round, shown.proposal.prevotes) = (round, Default::default());
+        let votes = signatures(&Vote(Phase::Precommit, ballot), scope, witness, 0..voters);
+        let precommits = Precommits { level_mm: 7, round, generation: 0, votes };
+        bench.show(ToStation::Proposal(shown, Some(precommits)))
+    };
+    assert_eq!(show(0, 4), [Echo(7), SaveProposals, SavePermit]);
+    assert_eq!([show(0, 3), show(1, 4)], [[Blame(Offence::Forged)], [Blame(Offence::Forged)]]);
+}
+
+#[test]
 fn a6_only_every_witnesss_precommit_in_round_0_of_the_open_epoch_spares_the_wait() {
     assert!(Bench::new().signs_at_once(|_| {}));
     assert!(!Bench::new().signs_at_once(|it| it.round = 8 * DELTA_MS));

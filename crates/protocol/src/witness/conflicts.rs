@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 use basin_reading::{Epoch, NodeKey, Outcome};
 
 use crate::agreement::{Echo, Proposal};
+use crate::machine::Lane;
 use crate::offence::{Offence, require};
 use crate::view::{Effect, Knowledge, View};
-use crate::wire::{Conflict, ToStation, ToWitness};
+use crate::wire::{Conflict, Message, ToStation, ToWitness};
 
 #[derive(Default)]
 pub struct Conflicts {
@@ -28,7 +29,12 @@ impl Conflicts {
     ) -> Result<Vec<Effect>, Offence> {
         let answer = |message| Effect::to_stations(vec![from], message);
         let conflict = self.conflict(view, from, &echo.proposal);
-        let mut effects = Vec::from_iter(conflict.map(ToStation::Conflict).map(answer));
+        let mut effects = Vec::from_iter(conflict.map(|it| {
+            // The echoed level's own signature warns of nothing, so it need not be timely.
+            let agrees = matches!(it, Conflict::Signed { level_mm, .. } if level_mm == echo.proposal.level_mm);
+            let lane = if agrees { Lane::Resent } else { Lane::Urgent };
+            Effect::SendOn(lane, vec![from], Message::ToStation(ToStation::Conflict(it)))
+        }));
         if echo.has_prevotes() {
             effects.extend(on_proposals(view, vec![echo.proposal.clone()])?);
         } else if view.lacks_proposal(&echo.proposal) {

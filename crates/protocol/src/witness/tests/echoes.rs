@@ -16,7 +16,7 @@ fn answers(reach: &mut Reach, conflicts: &mut Conflicts, echo: &Echo) -> Vec<Mes
     assert!(effects.is_sorted_by_key(|it| matches!(it, Effect::Proposed(_))));
     let carry_out = |effect| match effect {
         Effect::Proposed(it) => reach.known.history.proposals.add(it).and(None),
-        Effect::Send(_, message) => Some(message),
+        Effect::Send(_, message) | Effect::SendOn(_, _, message) => Some(message),
         _ => panic!("an echo leads to nothing else"),
     };
     effects.into_iter().filter_map(carry_out).collect()
