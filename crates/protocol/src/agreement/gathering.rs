@@ -254,7 +254,7 @@ impl Gathering {
     /// A1: further reports change no level. So they go in batches, with a pause that doubles, or each late
     /// liar would cost every pair of witnesses two messages.
     pub fn on_proposal(&mut self) {
-        self.pause_ms.get_or_insert((0, self.instance.hops_ms(2)));
+        self.pause_ms = Some((0, self.instance.hops_ms(2)));
     }
 
     pub(super) fn take_unpassed(&mut self) -> ReportList {

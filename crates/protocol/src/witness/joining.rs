@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use basin_reading::{Epoch, NodeKey};
 
 use crate::agreement::{Echo, Grounded, Instance, Proposal};
+use crate::consensus::FIRST_ROUND;
 use crate::machine::Lane;
 use crate::seats::Seats;
 use crate::signing::{Memory, Reply};
@@ -163,7 +164,7 @@ impl Joining {
     /// While there are stations and time to spare, it repairs only the copies for its likely signers.
     pub fn wake(&mut self, view: View, memory: &Memory) -> Option<[Effect; 2]> {
         self.sends_at_ms().filter(|at_ms| *at_ms <= view.now.unix_ms)?;
-        let grounded = self.grounded.clone()?;
+        let mut grounded = self.grounded.clone()?;
         let Proposal { epoch, level_mm, .. } = grounded.proposal;
         let instance = Instance::new(epoch, &view.known.rosters);
         let stations = view.known.peers.iter().filter(|(_, it)| !it.is_witness).map(|it| *it.0);
@@ -184,7 +185,13 @@ impl Joining {
             && view.now.unix_ms < instance.last_call_ms();
         let spares = if is_calm { self.spares(&instance, memory) } else { Vec::new() };
         let (spares, needed) = to.into_iter().partition(|it| spares.contains(it));
-        let proposal = ToStation::Proposal(Box::new(grounded), permit.map(Permit::precommits));
+        let precommits = permit.map(Permit::precommits);
+        // They stand for the prevotes (A5).
+        let first_round = (FIRST_ROUND, grounded.proposal.generation);
+        if precommits.as_ref().is_some_and(|it| (it.round, it.generation) == first_round) {
+            grounded.proposal.prevotes.0.clear();
+        }
+        let proposal = ToStation::Proposal(Box::new(grounded), precommits);
         let proposal = Message::ToStation(proposal);
         Some([
             Effect::Send(needed, proposal.clone()),

@@ -224,6 +224,7 @@ impl Witness {
         let open = self.open.get_mut(&grounded.proposal.epoch).filter(|it| !it.has_proposal);
         let Some(Open { choosing, leftovers, has_proposal, .. }) = open else { return Vec::new() };
         *has_proposal = true;
+        choosing.gathering.on_proposal();
         if view.is_on_duty(grounded.proposal.epoch) {
             let held = choosing.gathering.reports().authors();
             leftovers.on_proposal(choosing.instance(), view.now.unix_ms, grounded.authors(), held);
