@@ -160,15 +160,19 @@ fn s1_k7_patient_liars_make_a_station_pay_neither_for_more_permits_nor_for_their
             (call.attempt.as_ref())
                 .map(|_| calls.entry((it.from, call.topic)).or_default().push(permit.is_some()))
         }
+        _ => None,
+    });
+    let with_the_proposal: Vec<_> = tap.find(|it| match &it.message {
         Message::ToStation(ToStation::Proposal(shown, Some(_))) if it.to == 0 => {
-            calls.entry((it.from, Topic::Reading(shown.proposal.epoch))).or_default().push(true);
-            Some(())
+            Some((it.from, Topic::Reading(shown.proposal.epoch)))
         }
         _ => None,
     });
-    let attempts = |it: &Vec<bool>| it.iter().filter(|has_permit| !**has_permit).count();
-    assert!(calls.values().any(|it| attempts(it) > 1), "no attempt was spoiled");
-    assert!(calls.values().all(|it| it[0] && !it[1..].contains(&true)), "{calls:?}");
+    assert!(calls.values().any(|it| it.len() > 1), "no attempt was spoiled");
+    for (name, permits) in &calls {
+        let is_once = permits[0] != with_the_proposal.contains(name);
+        assert!(is_once && !permits[1..].contains(&true), "{calls:?}");
+    }
     assert!(world.attacks("reports_delayed") > 0);
     assert_eq!(content(&tap).messages("leftovers"), 0);
     assert_all_signed(&mut world, epochs);
