@@ -15,8 +15,8 @@ const MIB: usize = 1 << 20;
 const MAX_CORES: usize = 4;
 /// The program's own data, answers while they are built, and what the allocator cannot reuse.
 const BASE_BYTES: usize = 8 * MIB;
-/// One reach's rosters, recent reports and alerts, and its connections to witnesses and peers.
-const REACH_BYTES: usize = 768 * 1024;
+/// One reach's rosters, prepared keys, recent reports and alerts, and its connections to witnesses and peers.
+const REACH_BYTES: usize = 960 * 1024;
 /// However little is left, some dams are served.
 const LEAST_CLIENT_BYTES: usize = 4 * MIB;
 /// Each write holds a thread. These keep up with 1,000 reaches on a disk that takes 500 ms to sync.

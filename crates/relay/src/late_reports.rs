@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use basin_api::client::ClientError;
 use basin_api::wire::{LateCursor, LateReportsJson, ReportEventJson};
 use basin_archive::Finding;
 use basin_reading::Outcome;
@@ -37,7 +38,8 @@ pub async fn follow(reach: &Arc<Reach>, witness: &str) {
                 lock(&reach.copied).entry(witness.into()).or_default().before_late_file = next.file;
                 sleep(PAUSE).await;
             }
-            Ok(_) => {
+            // A witness that keeps no files refuses until it is restarted.
+            Ok(_) | Err(Untaken::Client(ClientError::Refused { status: 404, .. })) => {
                 read = log;
                 next_beat(period).await;
             }

@@ -62,7 +62,8 @@ impl Given {
     }
 
     pub fn end_peers_messages(&mut self, settings: &Settings, peers: &[Heard], at: Moment) {
-        let Some(last) = self.alerts.back() else { return };
+        let has_heard = peers.iter().any(|it| !it.messages.is_empty());
+        let Some(last) = self.alerts.back().filter(|_| has_heard) else { return };
         let (stage, digest, place) = (last.stage.as_ref(), settings.digest(), &settings.place);
         if last.is_warning() && last.settings != digest {
             return;

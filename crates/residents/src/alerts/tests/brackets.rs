@@ -165,3 +165,17 @@ fn a_relay_that_gets_the_reports_of_a_rise_late_ends_the_other_relays_warning() 
     late.learn(11..12, CALM_MM);
     assert_eq!(consumer.poll(late, 11), NONE);
 }
+
+#[test]
+fn the_alerts_rest_only_in_calm_and_from_a_judged_reading_to_the_next_tick() {
+    let mut relay = Relay::with_stations();
+    let rest_ms = |relay: &mut Relay, minute| {
+        relay.run(minute);
+        relay.watcher.rest_ms(time_ms(minute) + 11_000)
+    };
+    assert_eq!(rest_ms(&mut relay, 9), 49_000);
+    assert_eq!(rest_ms(&mut relay, 10), 0, "its bracket may be due at the deadline");
+    relay.hear_reports(10, &[(30, MAJOR_MM)]);
+    relay.learn(10..11, MAJOR_MM);
+    assert_eq!(rest_ms(&mut relay, 10), 0, "a warning stands");
+}
