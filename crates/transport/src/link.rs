@@ -9,14 +9,13 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use basin_protocol::machine::{MAX_MESSAGE_BYTES, Peer};
-use basin_protocol::wire;
 use basin_protocol::{Event, Lane};
 use basin_reading::NodeKey;
 use basin_reading::warning::Warning;
 use bytes::Bytes;
 use tracing::{debug, info, warn};
 
-use crate::budget::{self, Allowance, Budget, FloodGauge, Gate};
+use crate::budget::{self, Allowance, Budget, Gate};
 use crate::dial::Dialler;
 use crate::dormant::Dormant;
 use crate::envelope::{Content, Id};
@@ -78,9 +77,6 @@ pub struct Link {
     budgets: PerLane<Budget>,
     packet_budget: Budget,
     blamed_until: Instant,
-    /// Counts a station's messages. While it floods, its bulk ones wait until `bulk_at`.
-    flood: FloodGauge,
-    bulk_at: Option<Instant>,
     due_at: Option<Instant>,
     warning: Option<Warning>,
     /// The warning that the log last showed, and when the next may follow.
@@ -107,8 +103,6 @@ impl Link {
             budgets: PerLane { urgent: whole, bulk: whole },
             packet_budget: Budget::new(budget::PACKET_HORIZON, now),
             blamed_until: now,
-            flood: FloodGauge::new(period, now),
-            bulk_at: None,
             due_at: None,
             warning: None,
             logged: None,
@@ -381,11 +375,12 @@ impl Link {
         let (limits, session) = (self.limits(), &mut self.sessions[at]);
         let state = session.advance(shared, now);
         for lane in [Lane::Urgent, Lane::Bulk] {
-            while !self.inboxes.of(lane).exceeds(limits.inbox) {
-                match self.sessions[at].read(lane, limits.message_bytes) {
+            let inbox = self.inboxes.of(lane);
+            while !inbox.exceeds(limits.inbox) {
+                match session.read(lane, limits.message_bytes) {
                     Ok(Some(Read::Message { bytes, since })) => {
                         self.last_arrival = self.last_arrival.max(Some(since));
-                        self.put_in(Message { bytes, lane, since }, shared, now)
+                        inbox.push(Message { bytes, lane, since })
                     }
                     Ok(Some(Read::Skipped)) => shared.out.counters.refused_messages += 1,
                     Ok(None) => break,
@@ -394,25 +389,6 @@ impl Link {
             }
         }
         state
-    }
-
-    /// A request costs several times less in a batch, and no epoch waits for one. So those of a station that
-    /// floods are taken together ten times a period, by whichever lane they came. Its other messages never wait.
-    fn put_in(&mut self, mut message: Message, shared: &mut Shared, now: Instant) {
-        if self.dialler.is_none() {
-            self.flood.count(1, now);
-        }
-        let is_bulk =
-            |it: &Message| wire::Message::decode(&it.bytes).is_ok_and(|it| !it.lane().is_urgent());
-        if self.flood.is_flooded(now) && (message.lane == Lane::Bulk || is_bulk(&message)) {
-            message.lane = Lane::Bulk;
-            if self.inboxes.bulk.is_empty() {
-                self.bulk_at = Some(shared.round_up(now, self.period / 10));
-            } else if self.inboxes.bulk.exceeds(self.limits().inbox) {
-                return shared.out.counters.refused_messages += 1;
-            }
-        }
-        self.inboxes.of(message.lane).push(message);
     }
 
     fn update_warning(&mut self, shared: &Shared, now: Instant) {
@@ -447,7 +423,7 @@ impl Link {
         } else if self.is_caller() {
             self.origin().map(|origin| callers.ready_at(origin))
         } else {
-            Some(self.budgets.get(lane).ready_at()).max(self.bulk_at.filter(|_| lane == Lane::Bulk))
+            Some(self.budgets.get(lane).ready_at())
         }
     }
 
