@@ -16,7 +16,7 @@ use tracing::warn;
 use crate::mail::Post;
 use crate::network::Network;
 
-/// Links get so long to come up after a start, and a search that has failed rests as long.
+/// Links get so long to come up after a start, and are then counted no more often.
 const PAUSE: Duration = Duration::from_millis(500);
 
 /// Looks for rosters once, and then until the station has its links again. That is a relay's work, which
@@ -82,9 +82,12 @@ impl Seeking {
 
     /// Due after each turn. A station without links has many, since it keeps dialling.
     pub fn review(&mut self) {
-        let is_running = self.thread.as_ref().is_some_and(|it| !it.is_finished());
-        if !is_running && self.not_before <= Instant::now() && self.seeker.lacks_links() {
-            self.spawn(self.seeker.clone());
+        let now = Instant::now();
+        if self.not_before <= now && self.thread.as_ref().is_none_or(JoinHandle::is_finished) {
+            self.not_before = now + PAUSE;
+            if self.seeker.lacks_links() {
+                self.spawn(self.seeker.clone());
+            }
         }
     }
 
