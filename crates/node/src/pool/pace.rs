@@ -7,9 +7,8 @@
 
 use std::time::{Duration, Instant};
 
-/// With fewer reaches there is no step, and from `FULL_REACHES` on it is as long as they all allow.
+/// With fewer reaches there is no step. Otherwise it is as long as they all allow.
 const FEWEST_REACHES: u32 = 8;
-const FULL_REACHES: u32 = 32;
 /// One thread reads so many sockets in well under a step.
 const SOCKETS_PER_THREAD: usize = 12;
 
@@ -36,8 +35,7 @@ impl Pace {
 
     /// Notes that a look has found packets in so many sockets.
     pub fn note_look(&mut self, sockets: usize, now: Instant) {
-        let patience = self.patience.filter(|_| sockets > 0 && self.reaches >= FEWEST_REACHES);
-        let step = patience.map(|it| it * self.reaches.min(FULL_REACHES) / FULL_REACHES);
+        let step = self.patience.filter(|_| sockets > 0 && self.reaches >= FEWEST_REACHES);
         self.look_at = step.filter(|it| !it.is_zero()).map(|step| now + step);
         self.threads_wanted = 1 + (sockets / SOCKETS_PER_THREAD) as u32;
     }
@@ -68,7 +66,7 @@ mod tests {
         let now = Instant::now();
         let step = |reaches, sockets| Some(after_a_look(reaches, sockets, now).look_at()? - now);
         assert_eq!([step(7, 7), step(1000, 0)], [None; 2]);
-        assert_eq!([step(16, 1), step(1000, 1)], [Some(PATIENCE / 2), Some(PATIENCE)]);
+        assert_eq!([step(8, 1), step(1000, 1)], [Some(PATIENCE); 2]);
     }
 
     #[test]
