@@ -14,7 +14,7 @@ WITNESSES = ["w1", "w2", "w3", "w4"]
 
 def copies(home: Path) -> list[bytes]:
     """Of a witness's marks and locks."""
-    return [it.read_bytes() for it in sorted(home.glob("identity.marks-1.?.log"))]
+    return [it.read_bytes() for it in sorted(home.glob("identity.marks-1.?"))]
 
 
 def test_the_epoch_in_which_every_witness_is_emptied_gets_an_outcome(tmp_path):

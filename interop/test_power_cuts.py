@@ -196,7 +196,7 @@ def test_an_epoch_costs_a_station_two_syncs_and_a_witness_three(trial):
     [
         ("*/r01-s*/state-?.log", {"permits", "saved epochs", "readings of r01-s01"}),
         ("*/w?/data/shared-?.log", {"locks", "readings of w1"}),
-        ("*/w?/identity.marks-*.log", {"marks"}),
+        ("*/w?/identity.marks-*", {"marks"}),
         ("*/relay1/*.outcomes", {"readings of relay1"}),
     ],
 )

@@ -1,5 +1,7 @@
 # One log for many reaches, or files for each
 
+This choice was later reversed: see [shared logs](shared-logs.md).
+
 **The problem.** A witness of 1,000 reaches made 800 syncs a second, each on a file of one reach. One log could share them.
 The floor is three flushes in a row for an epoch: the lock, the mark's copy, and the reading. On a busy disk each also waits for the flush under way.
 

@@ -61,7 +61,7 @@ def _mark(node: Path, reach: str) -> bytes:
     held = file[1 : 1 + file[0]]
     if not held.startswith(TICKET):
         return held
-    log = _journal(node, f"identity.marks-{held[len(TICKET)]}.?.log")
+    log = _journal(node, f"identity.marks-{held[len(TICKET)]}.?")
     return _section(log, reach, held[-8:]).get("mark", b"")
 
 

@@ -214,10 +214,6 @@ pub enum Warning {
          directory is emptied or put back"
     )]
     MarkUnwritten(Detail),
-    #[error(
-        "cannot write {0}. Until it can, this witness loses its newest votes with its data directory"
-    )]
-    LocksUnwritten(Detail),
     #[error("it cannot write the files of {0}, and keeps trying")]
     FilesUnwritten(ReachId),
     #[error("reports are not being kept: {0}")]
@@ -330,8 +326,8 @@ impl Warning {
             | EpochUnclosed { .. }
             | EpochUnsigned { .. }
             | LogStuck => Code::NotVoting,
-            DiskLow | DiskSlow | MarkUnwritten(_) | LocksUnwritten(_) | FilesUnwritten(_)
-            | ReportsUnwritten(_) | NoReceipts => Code::Disk,
+            DiskLow | DiskSlow | MarkUnwritten(_) | FilesUnwritten(_) | ReportsUnwritten(_)
+            | NoReceipts => Code::Disk,
             LacksHistory => Code::History,
             Conflict => Code::Conflict,
             OtherVersions { .. }

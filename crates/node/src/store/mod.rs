@@ -227,9 +227,8 @@ impl Store {
 
     /// Writes the erasures that were waiting for a sync to share, and leaves nothing in a shared log alone.
     pub fn close(mut self) -> Result<()> {
-        self.must_sync_mark = self.copies.is_some();
         self.sync()?;
-        self.state.close().with_context(|| self.cannot_write())
+        self.state.fold().with_context(|| self.cannot_write())
     }
 }
 

@@ -210,7 +210,7 @@ fn lock_a_free_number(identity: &Path) -> io::Result<(u32, File)> {
 
 /// A log beside an identity, which its owner may be writing.
 pub(super) fn read_beside(identity: &Path, number: u32) -> Result<Journal> {
-    let path = |side| identity.with_extension(format!("marks-{number}.{side}.log"));
+    let path = |side| identity.with_extension(format!("marks-{number}.{side}"));
     Journal::read([0, 1].map(path), Damage::Forgets)
 }
 

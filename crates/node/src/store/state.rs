@@ -87,7 +87,8 @@ impl State {
         }
     }
 
-    fn fold(&mut self) -> Result<()> {
+    /// Afterwards the reach's directory holds everything by itself.
+    pub fn fold(&mut self) -> Result<()> {
         let Some(section) = &mut self.section else { return Ok(self.journal.commit()?) };
         let tag = OsRng.next_u64();
         self.journal.put(&Label(TAG_LABEL.into()), tag.to_le_bytes());
@@ -95,11 +96,5 @@ impl State {
         section.renew(tag);
         section.confirm();
         Ok(())
-    }
-
-    /// Afterwards the reach's directory holds everything by itself.
-    pub fn close(&mut self) -> Result<()> {
-        self.fold()?;
-        self.section.as_mut().map_or(Ok(()), Section::commit)
     }
 }

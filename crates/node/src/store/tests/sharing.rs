@@ -197,8 +197,7 @@ fn c5_no_lost_or_damaged_file_brings_back_an_older_mark() {
     (0..6).for_each(|round| lock(&mut second, round, 24_000));
     lock(&mut first, 0xAB, 20);
     lock(&mut second, 6, 20);
-    let (sound, [a, b]) =
-        (files(home.path()), [0, 1].map(|it| format!("identity.marks-1.{it}.log")));
+    let (sound, [a, b]) = (files(home.path()), [0, 1].map(|it| format!("identity.marks-1.{it}")));
     let find_in = |name| sound[&home.path().join(name)].windows(20).position(|it| it == [0xAB; 20]);
     let (older, newer) = if find_in(&a).is_some() { (&b, &a) } else { (&a, &b) };
     let record = find_in(newer);
@@ -238,7 +237,7 @@ fn c5_a_mark_follows_its_reach_to_another_process_of_the_same_identity_and_back(
         let read = MarkReader::default().read(ReachId(1), &home.path().join("identity.r01.pem"));
         assert_eq!(read, Some(vec![round]));
     }
-    assert!(home.path().join("identity.marks-2.0.log").exists());
+    assert!(home.path().join("identity.marks-2.0").exists());
 }
 
 #[test]
