@@ -42,6 +42,8 @@ pub struct VouchedAnnex {
     pub recovery: u64,
     /// `None` if the tolerance rule is off.
     pub tolerance_mm: Option<u32>,
+    /// The first epoch that the reach never has, if it has closed.
+    pub closed_from: Option<Epoch>,
 }
 
 impl Voucher {
@@ -76,7 +78,8 @@ impl Voucher {
         let (scale, recovery) = (Scale { from_epoch: number("scale ")? }, number("recovery ")?);
         let datum = line("datum ").map(|it| Datum::try_from(it.to_string())).transpose().ok()?;
         let tolerance_mm = line("tolerance_mm ").and_then(|it| it.parse().ok());
-        let annex = VouchedAnnex { scale, datum, recovery, tolerance_mm };
+        let closed_from = line("closed_from ").and_then(|it| it.parse().ok());
+        let annex = VouchedAnnex { scale, datum, recovery, tolerance_mm, closed_from };
         (Sha256::digest(roster_text)[..] == self.roster).then_some(annex)
     }
 

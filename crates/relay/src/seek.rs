@@ -61,7 +61,8 @@ pub async fn run(reach: Arc<Reach>, charter_path: PathBuf) {
 }
 
 pub(crate) fn hears_an_honest_witness(reach: &Reach, known: &Roster) -> bool {
-    lock(&reach.heard).len() >= known.witness_quorum().one_honest()
+    // A closed reach has no later roster to seek.
+    reach.archive.is_final() || lock(&reach.heard).len() >= known.witness_quorum().one_honest()
 }
 
 async fn ask_the_stations(reach: &Arc<Reach>, known: &Roster) {

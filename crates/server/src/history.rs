@@ -65,7 +65,7 @@ pub async fn past(archive: &Archive, epochs: Range<Epoch>) -> Result<Range<Epoch
     }
     // Its wall clock may have been put right since the witnesses last told the time. Unless they say
     // otherwise, the epochs between are `unknown`, or the history would seem whole without them.
-    let by_wall_clock = archive.schedule().epoch_at(now_ms()).min(epochs.end);
+    let by_wall_clock = archive.epoch_at(now_ms()).min(epochs.end);
     let may_be_behind = by_wall_clock > archive.open_epoch() && archive.confirm().await.is_none();
     let end = if may_be_behind { by_wall_clock } else { epochs.end.min(archive.open_epoch()) };
     Ok(epochs.start.max(keyed(archive)?.first_epoch)..end)

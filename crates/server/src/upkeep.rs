@@ -82,7 +82,7 @@ async fn aside<T: Send + 'static>(
 
 fn prepare(archive: &Archive) {
     for time_ms in [now_ms(), now_ms() + PREPARE_AHEAD_MS] {
-        if let Err(error) = archive.store().prepare(archive.schedule().epoch_at(time_ms)) {
+        if let Err(error) = archive.store().prepare(archive.epoch_at(time_ms)) {
             tracing::warn!(%error, "cannot make room for coming epochs");
         }
     }

@@ -118,4 +118,8 @@ fn o16_a_closed_reach_raises_no_alarm_and_its_history_outlasts_every_member() {
     rig.write("r01.jsonl", &rig.ok("export b --reach r01"));
     rig.write("key.pem", &rig.get("relay1", "/v1/reaches/r01/key.pem").unwrap());
     rig.ok("audit --key key.pem r01.jsonl");
+    let whole = rig.read("r01.jsonl");
+    assert!(!whole.contains("unknown"), "{whole}");
+    let relay = rig.process("relay1").http;
+    assert_eq!(rig.ok(&format!("export http://{relay} --reach r01")), whole);
 }
