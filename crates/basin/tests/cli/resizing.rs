@@ -86,7 +86,8 @@ fn o16_a_closed_reach_raises_no_alarm_and_its_history_outlasts_every_member() {
     rig.write("close.csv", "action,reach,value\nclose,r01,\n");
     rig.refuses("swap b --list close.csv", &["for-good"]);
     rig.write("close.csv", "action,reach,value\nclose,r01,for-good\n");
-    rig.ok("swap b --list close.csv");
+    let said = rig.basin("swap b --list close.csv").output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&said).contains("r01: closed. Its last page is signed"));
     eventually("the stations' rest", || {
         rig.read("b/nodes/r01-s01/log").contains("the reach has closed").then_some(())
     });

@@ -68,7 +68,10 @@ impl Departed<'_> {
             self.publish_saved(served)?;
         }
         self.erase_secrets(&served.rosters)?;
-        self.follow_from_outside(served)?;
+        // A closed reach has no news to follow (O16).
+        if !served.archive.is_final() {
+            self.follow_from_outside(served)?;
+        }
         served.archive.publish_status(Status { warnings: vec![Warning::Departed], ..outside() });
         Ok(())
     }
