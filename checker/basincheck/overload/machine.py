@@ -8,6 +8,7 @@ import math
 import os
 import signal
 import subprocess
+import time
 import urllib.request
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -63,8 +64,13 @@ class Machine:
         if each * len(self.own(WITNESS)) >= len(cpus) + (not self.own(STATION)):
             raise RigError(f"{len(cpus)} CPUs are too few for --witness-cpus {each}")
         for witness in self.own(WITNESS):
-            with _on([cpus.pop() for _ in range(each)] or cpus):
+            own = [cpus.pop() for _ in range(each)] or cpus
+            with _on(own[: self._options.witness_threads]):
                 self._basin.start(witness.name)
+            if self._options.witness_threads:
+                # It counts its cores as it starts.
+                time.sleep(1)
+                quota.pin([self.running(WITNESS)[witness.name]], own)
         stations = len(self.own(STATION))
         fewest = math.ceil(stations / MOST_STATIONS_IN_A_PROCESS)
         parts = min(stations, max(fewest, self._options.processes or len(cpus)))

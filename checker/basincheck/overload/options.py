@@ -26,6 +26,7 @@ def parse_options() -> argparse.Namespace:
     add("--period-ms", type=int, default=Plan.period_ms)
     add("--processes", type=int, help="that the stations share [one for each of their CPUs]")
     add("--witness-cpus", type=int, help="each witness has so many to itself [all are shared]")
+    add("--witness-threads", type=int, help="each witness counts so many cores [its CPUs]")
     add("--keep", type=Path, metavar="DIR", help="keep the basin here, or use the one that is here")
 
     add = parser.add_argument_group("the traffic").add_argument

@@ -23,10 +23,10 @@ def limited(pids: list[int], cores: float, first_cpu: int = 0) -> Iterator[None]
     separate = {"cpu.cfs_period_us": str(slice_us), "cpu.cfs_quota_us": str(quota_us)}
     with _grouped(pids, "cpu", {"cpu.max": f"{quota_us} {slice_us}"}, separate):
         try:
-            _pin(pids, [cpus[(first_cpu + it) % len(cpus)] for it in range(math.ceil(cores))])
+            pin(pids, [cpus[(first_cpu + it) % len(cpus)] for it in range(math.ceil(cores))])
             yield
         finally:
-            _pin(pids, cpus)
+            pin(pids, cpus)
 
 
 def writing_slowly(pid: int, path: Path, bytes_per_s: int) -> contextlib.AbstractContextManager:
@@ -65,7 +65,7 @@ def _move(pids: list[int], group: Path) -> None:
             (group / "cgroup.procs").write_text(str(pid))
 
 
-def _pin(pids: list[int], cpus: list[int]) -> None:
+def pin(pids: list[int], cpus: list[int]) -> None:
     for pid in pids:
         for thread in Path(f"/proc/{pid}/task").glob("*"):
             with contextlib.suppress(ProcessLookupError):
