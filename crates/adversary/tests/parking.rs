@@ -2,7 +2,9 @@
 #![cfg(test)]
 
 use std::ops::Range;
+use std::rc::Rc;
 
+use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{NodeId, Plan, Role, World};
 use basin_protocol::signing::Topic;
 use basin_protocol::wire::{Message, ToWitness};
@@ -192,4 +194,26 @@ fn l2_no_witness_is_called_absent_for_having_parked_the_reach() {
     witnesses[..2].iter().for_each(|id| world.crash(*id));
     world.run_epochs(12);
     assert!(world.warns(witnesses[2], "Start those witnesses"));
+}
+
+/// Two liars may stop a reach. Nothing that they have done meanwhile may outlast the replacement of one.
+#[test]
+fn l2_a_reach_goes_on_after_two_lying_witnesses_a_partition_and_parking() {
+    let mut world = World::signing(Plan::of(7, 5));
+    let witnesses = world.ids(Role::Witness);
+    let (liars, honest) = witnesses.split_at(2);
+    world.form_gang(&[&[4, 5, 6][..], liars].concat(), Strategy::Equivocate);
+    for turn in 0..3 {
+        let far = [2, 3, honest[(turn + 1) % 3], honest[(turn + 2) % 3]];
+        world.partition(&[0, 1, honest[turn]], &far);
+        park(&mut world, honest);
+        world.restart(honest[turn]);
+        world.run_epochs(2);
+        world.heal_network();
+        wake(&mut world, honest);
+        world.run_epochs(1);
+    }
+    world.corrupt(liars[0], Rc::new(|it| Box::new(basin_protocol::Node::new(it))));
+    world.run_epochs(4);
+    assert!(world.run_epochs(3).all(|it| is_on_time(&world, it)));
 }

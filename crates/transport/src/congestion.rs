@@ -109,6 +109,12 @@ pub fn slow_knock_wait(period: Duration) -> Duration {
     period * 3 / 5 + random_part_of(period / 7)
 }
 
+/// L2: the time between knocks at a witness that has parked the reach, which is 20 s at most.
+pub fn parked_knock_wait(period: Duration) -> Duration {
+    let least = 2 * period.min(LONGEST_PERIOD);
+    least + random_part_of(least)
+}
+
 fn random_part_of(whole: Duration) -> Duration {
     whole.mul_f64(f64::from(OsRng.next_u32()) / f64::from(u32::MAX))
 }

@@ -34,6 +34,7 @@ const KNOCK: u8 = 1;
 const ANSWER: u8 = 2;
 /// After an answer's cookie.
 const CROWDED: u8 = 1;
+const PARKED: u8 = 2;
 const REFUSAL: u8 = 3;
 const MOVED: u8 = 4;
 const DIAL: u8 = 5;
@@ -99,6 +100,8 @@ pub enum Content<'a> {
     Crowded {
         versions: Versions,
         cookie: u64,
+        /// "And I have parked this reach, so come back later."
+        is_parked: bool,
     },
     /// "I do, but at another address. Seal this token and send it back, to show that you receive here."
     Challenge(u64),
@@ -134,10 +137,12 @@ impl<'a> Envelope<'a> {
         out.put_slice(&self.id.0);
         match self.content {
             Content::Knock(versions) => out.put_slice(&[KNOCK, versions.oldest, versions.newest]),
-            Content::Answer { versions, cookie } | Content::Crowded { versions, cookie } => {
+            Content::Answer { versions, cookie } | Content::Crowded { versions, cookie, .. } => {
                 out.put_slice(&[ANSWER, versions.oldest, versions.newest]);
                 out.put_u64(cookie);
-                out.extend(matches!(self.content, Content::Crowded { .. }).then_some(CROWDED));
+                if let Content::Crowded { is_parked, .. } = self.content {
+                    out.put_u8(if is_parked { PARKED } else { CROWDED });
+                }
             }
             Content::Challenge(token) => {
                 out.put_u8(CHALLENGE);
@@ -176,7 +181,9 @@ impl<'a> Envelope<'a> {
             ANSWER => {
                 let (versions, cookie) = (versions(&mut rest)?, rest.try_get_u64().ok()?);
                 match rest {
-                    [CROWDED] => Content::Crowded { versions, cookie },
+                    [flag @ (CROWDED | PARKED)] => {
+                        Content::Crowded { versions, cookie, is_parked: *flag == PARKED }
+                    }
                     _ => Content::Answer { versions, cookie },
                 }
             }

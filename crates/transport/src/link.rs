@@ -266,6 +266,9 @@ impl Link {
             // A busy witness answers several knocks in a row, and the first answer may have done already.
             let is_late = self.is_connected() && !shared.settings.listens;
             let Some(dialler) = self.dialler.as_mut().filter(|_| !is_late) else { return };
+            if dialler.is_put_off_by(content, shared, now) {
+                return;
+            }
             let may_wake = dialler.is_as_at_the_last_dial(source, content);
             self.dormant.take_if(|it| !may_wake || !it.hail(shared, now));
             if self.dormant.is_none() {

@@ -22,8 +22,8 @@ const GROWTH: f64 = 0.06;
 const CREEP: f64 = 0.005;
 /// A trial that does no harm for so many periods has succeeded.
 const TRIAL: u32 = 3;
-/// If the least places are late for so many periods, the load is not the cause. It then parks nothing for ten times as long.
-const VAIN: u32 = 4;
+/// If so many cuts in a row end in the least places, the load is not the cause. It then lets the delay be for long.
+const VAIN: u32 = 8;
 
 /// What the served reaches have measured in a period.
 #[derive(Clone, Copy, Debug)]

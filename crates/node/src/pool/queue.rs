@@ -37,7 +37,7 @@ pub struct Needs {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
     Served,
-    /// It gets only time that no served reach needs, and has no share.
+    /// It gets only time that no served reach needs.
     Parked,
 }
 
@@ -180,7 +180,9 @@ impl Queue {
             self.usage.turns = self.usage.turns.saturating_add(1);
         }
         let is_alone = self.next_at().is_none_or(|at| now < at);
-        let is_paid = has_precedence && !is_alone;
+        let is_parked = !is_bulk && self.entries[id].needs.standing == Standing::Parked;
+        let is_paid =
+            !is_alone && (has_precedence || is_parked && self.entries[id].solvent_at <= now);
         Some((id, Turn { may_do_bulk: is_alone || is_bulk, is_bulk, is_paid }))
     }
 
@@ -193,10 +195,20 @@ impl Queue {
         let candidates = [
             (bulk_ahead, true, true),
             (next, false, true),
-            (first_due(&self.urgent.all, now), false, false),
+            (next.is_none().then(|| self.next_of_the_rest(now)).flatten(), false, false),
         ];
         let first = candidates.into_iter().find_map(|(id, bulk, ahead)| Some((id?, bulk, ahead)));
         first.or_else(|| Some((self.next_in_spare_time(now)?, true, false)))
+    }
+
+    /// Parked reaches go by rank while within their shares. If they all waited alike, their peers would give up on
+    /// each of them, and dial again without end.
+    fn next_of_the_rest(&self, now: Instant) -> Option<Id> {
+        let due = self.urgent.all.range(..=(now, Id::MAX)).map(|(_, id)| *id);
+        due.min_by_key(|id| match &self.entries[*id] {
+            entry if entry.solvent_at <= now => entry.rank,
+            _ => usize::MAX,
+        })
     }
 
     /// Foundings come last, and one after another. A slow one is repeated, and costs all the more, so a
