@@ -13,6 +13,7 @@ Shell = Callable[[str], str | None]
 STATION = "r01-s01"
 UNIT = f"basin-station@{STATION}"
 REACH = "--reaches=1 --stations=6 --witnesses=1 --relays=1 --period-ms=2000 --delta-ms=200"
+SERVE = "systemd-run busybox httpd -f -p 127.0.0.1:8000 -h /srv/releases"
 SETUP = f"""
 dpkg --install /basin.deb
 basin init /var/lib/basin {REACH}
@@ -28,7 +29,7 @@ gpg --export releases >/etc/basin/release.gpg
 echo 'deb [signed-by=/etc/basin/release.gpg] http://127.0.0.1:8000 ./' >/etc/basin/update.list
 printf '[Service]\\nEnvironment=BASIN_TRIAL_S=40 BASIN_DOWNLOAD_KB_S=0\\n' \\
     >/etc/systemd/system/update-basin@.service.d/quick.conf
-systemd-run busybox httpd -f -p 127.0.0.1:8000 -h /srv/releases
+{SERVE}
 """
 PROGRAM = "usr/bin/basin"
 SANDBOX = "lib/systemd/system/basin-.service.d/common.conf"
@@ -69,7 +70,7 @@ class Site:
 
     def begin_trial(self) -> None:
         self.shell(f"systemctl start --no-block update-basin@{STATION}")
-        wait_for("the trial", lambda: "trial" in (self.program() or ""))
+        wait_for("the trial", lambda: self.program() == f"/usr/lib/basin/trial/{PROGRAM}\n")
 
     def pid(self) -> str:
         return (self.shell(f"systemctl show --value --property=MainPID {UNIT}") or "").strip()
@@ -150,7 +151,7 @@ def test_a_station_installs_only_a_signed_release_that_works_and_no_epoch_is_los
         assert (site.installed(), site.program()) == (version, "/usr/bin/basin\n")
         site.publish("10")
         site.begin_trial()
-        shell(f"systemctl stop update-basin@{STATION}")
+        assert shell(f"timeout 30 systemctl stop update-basin@{STATION}") is not None
         assert (site.installed(), site.program()) == (version, "/usr/bin/basin\n")
 
         for package, wanted in ("10", "10"), ("basin", version):
@@ -158,7 +159,7 @@ def test_a_station_installs_only_a_signed_release_that_works_and_no_epoch_is_los
             site.publish(package)
             assert site.update()
             assert site.installed() == wanted
-            assert "trial" not in shell(f"systemctl cat {UNIT}")
+            assert "# /run/" not in shell(f"systemctl cat {UNIT}")
         site.wait_until_well()
 
         last = json.loads(shell(f"curl -sf {reach}/latest"))["epoch"]
@@ -174,3 +175,6 @@ def test_a_station_installs_only_a_signed_release_that_works_and_no_epoch_is_los
         site = Site(shell)
         site.wait_until_well()
         assert (site.installed(), site.program()) == (version, "/usr/bin/basin\n")
+        assert shell(f"{SERVE}; sleep 1") is not None
+        assert not site.update()
+        site.wait_until_well("10 went back, since its trial was cut short")
