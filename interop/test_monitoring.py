@@ -83,8 +83,8 @@ def test_every_metric_is_well_formed_and_documented_and_every_one_in_use_exists(
         subprocess.run([program("promtool"), "check", "metrics"], input=scrape, check=True)
     exported = set(re.findall(r"^# TYPE (\S+)", b"".join(scrapes).decode(), re.MULTILINE))
     reference = (ROOT / "docs" / "metrics.md").read_text()
-    # Nobody has been blamed, no reach is parked, and no site supplies its own figures.
-    absent = {"basin_blames_total", "basin_parked"}
+    # Nobody has been blamed, no reach is parked or closed, and no site supplies its own figures.
+    absent = {"basin_blames_total", "basin_parked", "basin_closed"}
     absent |= {"basin_station_claimed_battery_volts", "basin_station_claimed_signal_dbm"}
     assert exported | absent == set(re.findall(r"\n\| `(\w+)`", reference))
     assert set(re.findall(r"basin_\w+", ALERTS.read_text() + DASHBOARD.read_text())) <= exported
