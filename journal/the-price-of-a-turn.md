@@ -21,14 +21,33 @@ Their workers' CPU differs by about 3% for one build, and by 8% among `flood` li
 | glibc with `tcache_count=250` | 0 to 1%, for 30% more memory | Not taken |
 | The same with 200, no fast bins and a `top_pad` of 64 MiB | 8 to 12%, for over twice the memory | Not taken |
 
+The first step grew with the number of reaches, up to 32. It now has its whole length from eight on.
+
 Allocation is 12% of the profile, but another allocator saves only a third of that. The rest is probably the first touch of cold memory, which any allocator pays.
 On eight cores glibc's locks took another 4.6%, which three cores do not show.
 
 One link between two witnesses for all reaches was not built. It could save a quarter of the packets but no turn, and sending and receiving are 8% of the profile.
 
+## On radios
+
+These are single runs of `scripts/bench --relays 1 --warm-up 2`, with later changes to the messages. Seven reaches take no steps, so the first two rows compare one build with and without them.
+
+| Links | Reaches | Late epochs | p50 ms | p99 ms | Witness ms a reach | Station ms |
+|---|--:|--:|--:|--:|--:|--:|
+| `cellular` | 7 | 0 of 56 | 437 | 560 | 23.3 | 4.3 |
+| `cellular`, two runs | 8 | 0 of 112 | 443, 440 | 501, 505 | 24.6, 19.9 | 4.7, 4.2 |
+| `field`, `--burst-loss 10`, 14 `patient` liars | 8 | 0 of 96 | 2,048 | 4,076 | 34.5 | 8.5 |
+| The same with `flood` liars | 2 | 0 of 24 | 468 | 2,167 | 199 | 7.0 |
+
+So a step costs the median about 5 ms, and **its gain on radios is not proved at eight reaches.** Jitter spreads a reach's packets out, and an epoch still took 60 reads.
+A look that finds nothing is also a wasted wake-up, which only hundreds of reaches would share. That size was not measured. So few epochs show only that nothing is badly wrong with lateness.
+
+A witness's 30 bare acknowledgements of reports are now much of what it sends, and cost a station 295 bytes. In a calm reach, a station could instead repeat its report if no proposal comes. That was not built.
+
 ## `flood` liars: the target is missed
 
-A witness still takes about as much among them as before: see the figures below. It gets 2,000 packets an epoch and sends 950, in 400 turns.
+These changes gained nothing among them. With four reaches on loopback, which take no steps, a witness took 124 to 167 ms beside 101 to 154 for the earlier build.
+Side by side it was 3 to 17% worse in four runs, and the cause was not found. The first row of changes alone had been 15% better in one run. It gets 2,000 packets an epoch and sends 950, in 400 turns.
 
 | Option | Result |
 |---|---|
@@ -36,6 +55,7 @@ A witness still takes about as much among them as before: see the figures below.
 | Refuse packets before they are opened, by a smaller budget | Not built. A liar sends most witnesses about 30 requests and 30 echoes a period. A lying witness can make an honest station send 16 echoes, each of which must be answered within Δ (A7), and its clients add questions. No budget parts the two |
 | Drop a blamed station's packets | Not built. It would miss the half that are never blamed, and `retire` [needs their confirmations](flooded-basin.md#a-price-that-was-too-high) |
 | Blame a station for a request on the urgent lane | Not built. It would catch our liar, but a real one would use the bulk lane at the same cost |
+| A smaller lasting ration of answers for a station | Not built. Answers and their acknowledgements are perhaps 30% of the cost. It would slow honest stations' ceremonies among `plead` liars, which needs a trial |
 | A longer pause in reading a flooded reach | Not built. Liars could then delay the answer to an honest echo |
 
 What protects other reaches is the pool's shares (L1) and parking, not a low price.
