@@ -47,7 +47,7 @@ A witness's 30 bare acknowledgements of reports are now much of what it sends, a
 ## `flood` liars: the target is missed
 
 These changes gained nothing among them. With four reaches on loopback, which take no steps, a witness took 124 to 167 ms beside 101 to 154 for the earlier build.
-Side by side it was 3 to 17% worse in four runs, and the cause was not found. The first row of changes alone had been 15% better in one run. It gets 2,000 packets an epoch and sends 950, in 400 turns.
+Side by side it was 3 to 17% worse in four runs, and the cause was not found. The second `epoll` that steps need is not it: without that, two runs differed by 2% at most. The first row of changes alone had been 15% better in one run. It gets 2,000 packets an epoch and sends 950, in 400 turns.
 
 | Option | Result |
 |---|---|
