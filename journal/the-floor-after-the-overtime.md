@@ -33,10 +33,13 @@ The floor counts the epochs in which some honest radio could not have answered i
 | Also, latecomers are called last | 25 | 45 | 12 |
 | The floor | 13 | 13 | |
 
+On 80 fresh floods, with liars that report at 3,900 ms, the two changes together took the first minute from 84.2% on time to 88.5% on the slope, and from 83.8% to 86.5% at the gap.
+The 94% that we had reported before was against milder liars, who missed the overtime's end and spoiled too early.
+
 - **No permit was unanimous after an overtime.** All five witnesses then begin at once, and four called with the first four precommits. A station kept that permit, and waited Δ for a rival.
 - **Latecomers are called last,** but only among stations with the same record, and only in that epoch. If lateness outweighed a strike, known spoilers would be called before slow honest radios, and those would forfeit the overtime sooner.
 
-What is left above the floor is about one epoch a flood, which clean liars who report on time can spoil. Getting past 12 of them takes 13 round trips, and about eight fit.
+What is left above the floor is up to one epoch a flood, which liars with clean records can spoil. Getting past 12 of them takes 13 round trips, and about eight fit.
 We did not build parallel attempts. To make liars give up three of their number in each round trip takes 7 to 21 signing sets a round, and about 60 shares from each station. That is still six round trips, and any honest stall in that second undoes them.
 Nor did we add repeats to the last trip, since five coordinators already call each station, and the median is 12 ms above the floor.
 
