@@ -33,3 +33,6 @@ The default is no wait, because only the authority knows its rivers, and any oth
 
 ## The language
 A setting for CAP's `language` alone would have labelled English sentences as German. Shipping translations would mean answering for the words of an evacuation in languages that nobody here has checked. So the authority gives all ten sentences, or none.
+
+## The trial
+Two relays served four reaches through a flood, while the receiver hung and each relay was reloaded six times. Once the receiver answered, it got 20 notices, each exactly twice and under the same id from both relays. Nothing was measured with hundreds of reaches.

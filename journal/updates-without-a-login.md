@@ -18,5 +18,14 @@ The source is kept out of the system's apt, or any `apt upgrade` would skip the 
 The verdict comes from the witnesses' reports, read by the program that was running before. The new program must read them too at the end, because it will judge the next release.
 A failure reaches the desk as a warning of the station. Without that, the first failed trial would have needed the login that this was to spare.
 
+## The trial
+`interop/packages/test_updates.py` ran in a booted Debian 12 container, with the packaged units, six stations and one witness, a period of 2 s and trials of 40 s. One station was offered a release under a stranger's key, a package that had been swapped, and a release while the reach had no margin. It took none of them.
+It went back from, or refused, a program that fails its check, one that exits, one that hangs, and a unit whose sandbox has no network. It then installed a good release, and the earlier one again. All 119 epochs of that span were signed. After a reboot in the middle of a trial, it ran the installed release and said why.
+A reach of 30, a real radio, `https` and a change of wire format were not tried.
+
+Two first guesses were wrong:
+- The update's unit was ordered after the station's. When it was stopped in a trial, the station's restart waited for that stop, for 90 s.
+- The script went back in a trap on its exit. systemd signals every process of a unit, and in one run that killed the trap's own command, so the release stayed on trial. `ExecStopPost` now goes back, which also covers `SIGKILL`.
+
 ## What it does not do
 A trial shows ten minutes. A release that fails later, or that only withholds its signature shares, is bounded by nothing but the operator's steps. The script does not refuse `'*'`, since the last step of every rollout is that.

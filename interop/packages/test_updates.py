@@ -149,10 +149,13 @@ def test_a_station_installs_only_a_signed_release_that_works_and_no_epoch_is_los
         site.publish("10", "")
         assert site.update()
         assert (site.installed(), site.program()) == (version, "/usr/bin/basin\n")
-        site.publish("10")
-        site.begin_trial()
-        assert shell(f"timeout 30 systemctl stop update-basin@{STATION}") is not None
-        assert (site.installed(), site.program()) == (version, "/usr/bin/basin\n")
+        for end in "stop", "kill --signal=KILL":
+            site.publish("10")
+            site.begin_trial()
+            assert shell(f"timeout 30 systemctl {end} update-basin@{STATION}") is not None
+            wait_for("the installed release", lambda: site.program() == "/usr/bin/basin\n")
+            site.wait_until_well()
+            assert site.installed() == version
 
         for package, wanted in ("10", "10"), ("basin", version):
             site.wait_until_well()
@@ -169,12 +172,12 @@ def test_a_station_installs_only_a_signed_release_that_works_and_no_epoch_is_los
         site.publish("10")
         site.begin_trial()
         # As in a power cut, the script gets no chance to go back.
-        shell(f"systemctl kill --signal=KILL update-basin@{STATION}")
+        shell("chmod -x /usr/share/basin/update")
 
     with booted(root) as shell:
         site = Site(shell)
         site.wait_until_well()
         assert (site.installed(), site.program()) == (version, "/usr/bin/basin\n")
-        assert shell(f"{SERVE}; sleep 1") is not None
+        assert shell(f"chmod +x /usr/share/basin/update; {SERVE}; sleep 1") is not None
         assert not site.update()
         site.wait_until_well("10 went back, since its trial was cut short")
