@@ -30,7 +30,9 @@ Bytes are from `basin-sim measure --links cellular --epochs 72`, with headers. T
 | Unanimous precommits stand for the prevotes (A5), and a signature that answers an echo is not repaired | A healthy station goes from 5,016 to 4,653 bytes, and checks four signatures fewer, which were 3% of its CPU |
 | A witness checks no vote of its own, sorts no clocks for a position, and lists no dealers after each event | About 2% of a witness's CPU, by the profile |
 
-REAL
+On real processes (`scripts/bench --reaches 1 --relays 1 --links cellular --warm-up 6 --epochs 20`, which covers no page) a healthy station went from 4,915 and 5,003 bytes to 4,365 and 3,917, and a witness from 110 and 112 KB to 84 and 81.
+The later build also has the pool's and the transport's changes. The machine was so overloaded that CPU times say nothing, and that many proposals came after their promised times. One run of 72 epochs, with a page, took 5,000 bytes.
+**So the target of 3.8 KB is not met.** The proposal with its repair is about 1.9 KB, the five reports with their acknowledgements 1.2, and a page about 0.3.
 
 ## Why a promise
 
@@ -68,6 +70,12 @@ So few epochs cannot show a rate of late ones.
 
 - A proposal that waits for the last precommit has one hop less in which to recover from a loss, and a witness that withholds that precommit costs a coordinator Δ/2 once. Neither happens after the last call.
 - A station whose proposal is late pays for its question, and then for the echoes too. On `cellular` that was about 3 epochs in 100.
+
+## A tie that a test found
+
+The changes moved the simulator's random stream, and `s7_the_worst_liars_cost_no_more_than_silent_ones_after_three_epochs` failed. None of them was active in the late epoch.
+One liar had not yet been tried, so its record was as clean as the honest stations', and it won the tie by its seat at every coordinator. A coordinator now breaks ties in favour of the signers of its last signature (S7).
+That also mended the scene after one epoch of lies. Its effect on the rate of late epochs has not been measured.
 
 ## Not built
 

@@ -49,7 +49,7 @@ fn s3_liars_cannot_make_the_one_honest_coordinator_use_up_its_allowance() {
             liars.iter().for_each(|&id| world.set_link(id, 30, Link::LOCAL));
             let honest = (0..30).filter(|id| !liars.contains(id));
             let strikes = honest.map(|id| (world.node(id).member.key, 4)).collect();
-            let memory = encode(&Memory { strikes, last_signed_with: 0 });
+            let memory = encode(&Memory { strikes, ..Memory::default() });
             world.node_mut(30).disk.values.insert(Label("coordinator".into()), memory.into());
             world.form_gang(&liars, Strategy::Worst);
             assert!(world.run_until_signing());

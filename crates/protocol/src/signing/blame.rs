@@ -25,6 +25,9 @@ pub struct Memory {
     pub strikes: BTreeMap<NodeKey, u8>,
     /// The slot of the sharing that is tried at once, beside the newest (S5).
     pub last_signed_with: u64,
+    /// The signers of the last signature that it made. A liar that has not been tried yet has as clean a record.
+    #[serde(skip)]
+    pub last_winners: Vec<NodeKey>,
 }
 
 impl Memory {
@@ -35,6 +38,7 @@ impl Memory {
 
     /// The shares of these stations have made a signature.
     pub fn reward(&mut self, winners: &[NodeKey]) {
+        self.last_winners = winners.to_vec();
         self.strikes.retain(|station, strikes| {
             *strikes = strikes.saturating_sub(winners.contains(station).into());
             *strikes > 0

@@ -17,6 +17,8 @@ pub struct Picker {
     pub hurry_from_ms: u64,
     /// Until then it calls suspects before the other signers.
     pub doubts_until_ms: u64,
+    /// Among equal records these go first.
+    pub proven: Seats,
     attempts: u32,
     last_attempt_ms: u64,
     /// Set while enough are free, but it waits a little longer.
@@ -30,6 +32,7 @@ impl Picker {
             delta_ms,
             hurry_from_ms: u64::MAX,
             doubts_until_ms: 0,
+            proven: Seats::default(),
             attempts: 0,
             last_attempt_ms: 0,
             start_by_ms: None,
@@ -69,7 +72,7 @@ impl Picker {
             return None;
         }
         let mut picked = Vec::from_iter(free.iter().map(|seat| (record_of(seat), seat)));
-        picked.sort_unstable();
+        picked.sort_unstable_by_key(|&(record, seat)| (record, !self.proven.contains(seat), seat));
         picked.truncate(self.needed);
         let (worst, _) = *picked.last()?;
         let soon_ms = now_ms + self.delta_ms / 3;

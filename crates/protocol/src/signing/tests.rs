@@ -352,7 +352,7 @@ fn s7_in_a_slow_signing_a_strike_weighs_more_and_staying_away_is_one() {
 #[test]
 fn s7_only_winning_shares_erase_a_strike() {
     let [winner, other] = [0, 1].map(|seat| station(seat).key());
-    let mut memory = Memory { strikes: [(winner, 4), (other, 4)].into(), last_signed_with: 0 };
+    let mut memory = Memory { strikes: [(winner, 4), (other, 4)].into(), ..Memory::default() };
     (0..4).for_each(|_| memory.reward(&[winner]));
     assert_eq!(memory.strikes, [(other, 4)].into());
 }

@@ -203,7 +203,7 @@ impl Joining {
     fn spares(&self, Instance { roster, .. }: &Instance, memory: &Memory) -> Vec<NodeKey> {
         let stations = roster.stations.iter().map(|it| it.key);
         let mut offerers = Vec::from_iter(stations.filter(|it| self.offers.contains_key(it)));
-        offerers.sort_by_key(|it| memory.record_of(it));
+        offerers.sort_by_key(|it| (memory.record_of(it), !memory.last_winners.contains(it)));
         offerers.into_iter().skip(roster.quorum().honest_alone()).collect()
     }
 }
