@@ -73,6 +73,8 @@ impl Delayed {
             (Some(_), None) if self.on_trial.is_some() => {
                 (self.limit, self.ignored_periods) = (self.on_trial.take().map(|it| it.0), 1);
             }
+            // The cuts have not helped yet, as connections take time to come back.
+            (None, Some(limit)) if late > 0.5 => limit.places *= 1.0 + GROWTH,
             (None, Some(limit)) if !limit.has_been_tried => {
                 limit.has_been_tried = true;
                 self.on_trial = self.limit.take().zip(Some(TRIAL));

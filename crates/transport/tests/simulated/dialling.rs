@@ -428,15 +428,17 @@ fn neither_a_restarting_witness_nor_a_failing_radio_looks_like_a_second_machine(
 }
 
 #[test]
-fn l2_a_station_that_cannot_connect_to_a_parked_witness_sends_little_and_connects_once_it_can() {
+fn l2_a_station_that_cannot_connect_to_a_parked_witness_sends_little_and_connects_after_the_wake() {
     let mut net = Net::new(1, 1, SLOW);
     let now = net.now;
     net.nodes[0].transport.park(true, now);
     net.nodes[1].longest_packet_bytes = 200;
     net.run(12 * PERIOD);
     let sent = net.counters(1).sent_packets;
-    assert!(sent < 5 * 12, "{sent}");
+    assert!(sent < 3 * 12, "{sent}");
     net.nodes[1].longest_packet_bytes = usize::MAX;
-    assert!(net.time_to_connect([0, 1]) < 12 * PERIOD);
+    let now = net.now;
+    net.nodes[0].transport.park(false, now);
+    assert!(net.time_to_connect([0, 1]) < 5 * PERIOD);
     assert!(net.can_talk_within([0, 1], PERIOD));
 }
