@@ -92,6 +92,7 @@ impl Cpu {
             false => (0, self.reviews_ahead + 1),
         };
         self.measure_the_cost(load);
+        self.tried.take_if(|_| self.supply.is_none() && load.cores > self.needed_cores);
         self.spared = match self.supply {
             None => 0.0,
             Some(_) if self.reviews_behind > 2 => (self.spared + SPARED.0).min(SPARED.1),
@@ -107,7 +108,6 @@ impl Cpu {
             self.supply = Some(now);
         } else if self.supply.is_none() && !load.is_behind {
             self.needed_cores += (0.75 * load.cores - self.needed_cores) / MEMORY;
-            self.tried.take_if(|_| f64::from(self.reviews_ahead) > MEMORY);
         } else if let Some(supply) = self.supply.as_mut().filter(|_| load.is_behind) {
             supply.cores = supply.cores.max(load.cores);
         }

@@ -144,6 +144,17 @@ fn l3_four_fifths_of_the_cpu_go_to_timely_epochs_and_all_are_served_once_the_cor
 }
 
 #[test]
+fn l3_the_end_of_an_overload_is_seen_though_it_has_followed_straight_on_another() {
+    let mut witness = Witness::in_calm(false);
+    for _ in 0..3 {
+        witness.run(0.4, 20);
+        witness.run(8.0, 1);
+        assert_eq!(witness.cpu.places(), None);
+        witness.run(8.0, 1);
+    }
+}
+
+#[test]
 fn l3_the_places_follow_what_an_epoch_costs() {
     let mut witness = Witness::in_calm(false);
     witness.cost *= 5.0;
