@@ -5,7 +5,8 @@
 Witnesses with two thirds of the CPU that they needed soon signed nothing on time. They shed single epochs, and a shed epoch cost 89% of a signed one, since its reports, positions and the consensus on `missed` all still came.
 The target was 80% of the capacity at twice and at ten times the load, with floods served first, and every reach on time within two epochs of the overload's end.
 
-**The target is not met.** The collapse is gone, but witnesses settle at 76% of their capacity at twice the load, and at about 40% at five times. [Sizing](../docs/sizing.md#an-overloaded-witness) has those runs, and [the tests](testing-parking.md) what they changed.
+**The target is not met.** With the first rule for the places, witnesses settled at 76% of their capacity at twice the load, and at about 40% at five times. [The tests](testing-parking.md) say what those runs changed.
+[A later rule](places-from-supply-and-cost.md) replaced that one, and this entry describes the first.
 
 ## The choices
 
