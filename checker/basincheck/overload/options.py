@@ -35,12 +35,6 @@ def parse_options() -> argparse.Namespace:
     add("--strategy", default="patient", help="of those liars [patient]")
     add("--noisy-reaches", type=int, default=0, help="so many others have far costlier liars")
     add("--noisy-strategy", default="flood", help="of those liars [flood]")
-    add(
-        "--stuck-reaches",
-        type=int,
-        default=0,
-        help="so many lying ones lack a gauge, and cannot sign",
-    )
     add("--flooded-reaches", type=int, default=0, help="so many rivers rise, and the rest are calm")
     add("--rise-mm-per-min", type=float, default=100, help="of those rivers [100]")
     add("--minutes", type=int, default=20, help="how long the traces last [20]")
@@ -77,8 +71,6 @@ def parse_options() -> argparse.Namespace:
         > options.reaches
     ):
         parser.error("there are not so many reaches")
-    if options.stuck_reaches > options.lying_reaches:
-        parser.error("--stuck-reaches are among the --lying-reaches")
     if (options.lay_out or options.host) and not options.keep:
         parser.error("--lay-out and --host need --keep")
     if options.host and options.short_of == "link":

@@ -12,7 +12,6 @@ from ..cluster import Quorum
 from ..history import now_ms
 from ..rig.basin import Plan
 from ..rig.rivers import Gauges, River
-from ..traces import Trace
 
 LIAR_ERROR_MM = 1000
 CALM_FALL_MM_PER_MIN = 1
@@ -34,12 +33,10 @@ class Scene:
             for reach, strategy in self.lying.items()
             for name in self._draw.sample(plan.station_names(reach), most)
         }
-        self.stuck = list(self.lying)[: options.stuck_reaches]
         self.plan = replace(plan, liars=liars)
 
     def kind(self, reach: str) -> str:
-        states = ["in flood"] * (reach in self.flooded) + ["stuck"] * (reach in self.stuck)
-        return ", ".join([*states, self.lying.get(reach, "honest")])
+        return ("in flood, " if reach in self.flooded else "") + self.lying.get(reach, "honest")
 
     def lay_out(self, basin: Path) -> None:
         """A basin that is there already keeps its keys and history, and its rivers begin anew."""
@@ -68,9 +65,6 @@ class Scene:
         gauges = Gauges(self._options.minutes * 60, errors_mm=errors_mm, from_s=from_s)
         for reach in self.plan.reach_names():
             gauges.write(traces, self.plan.station_names(reach), self._river(reach), self._draw)
-        for reach in self.stuck:
-            honest = next(it for it in self.plan.station_names(reach) if it not in self.plan.liars)
-            Trace([from_s], [None]).write(traces / f"{honest}.csv")
 
     def _river(self, reach: str) -> River:
         first_mm, rise = self._draw.uniform(2000, 6000), self._options.rise_mm_per_min
