@@ -2,7 +2,7 @@
 
 ## The problem
 
-The [first rule](parking-whole-reaches.md) cut a witness's places on every delay, and had 15 constants to keep that in bounds. With 48 reaches of 30 at twice the CPU, it had 26, 13, 3, 2 and 1 on time, and settled at 12, which was 42% of the capacity in all.
+The [first rule](parking-whole-reaches.md) cut a witness's places on every delay, and had 17 constants to keep that in bounds. With 48 reaches of 30 at twice the CPU, it had 26, 13, 3, 2 and 1 on time, and settled at 12, which was 42% of the capacity in all.
 Its log showed why. The first cut was right, and no epoch was late, but waits of a second went on while the backlog emptied, so it halved the places again. Six epochs after the overload, 22 of 48 were on time.
 
 **The targets are still not met.** [Sizing](../docs/sizing.md#an-overloaded-witness) has the runs. Each figure below is one run on a busy machine, where an epoch's cost in calm varied from 11 to 26 ms. So the capacities differ, and the two rules were never run alternately.
@@ -20,12 +20,12 @@ Its log showed why. The first cut was right, and no epoch was late, but waits of
 | Step | Result |
 |---|---|
 | Supply over cost, and ranks | 86% at twice the load, and all on time from the third epoch after. But the calm cost was 26 ms in that run, so the overload was probably milder |
-| Notices leave before a parked reach's packets are read | At ten times, parking 43 reaches had taken over 20 s, and now took 5 s. Still 1% were on time |
+| Notices leave before a parked reach's packets are read | At ten times, parking 43 reaches had taken over 15 s, and now took about 8 s. Still 1% were on time |
 | A relay waits two periods before it asks an overloaded witness. Places are set aside in a lasting backlog | Threads other than the pool's took 28% of the CPU, where they had taken 40%. Beside a dead witness there was no gain: 21% before, 18% after |
 | Parked reaches go by rank too | With that, 64 reaches and two threads, 43% beside a dead witness. A count of packets showed the parked reaches quiet, at one knock a station in 20 s |
 | A link that keeps no connection counts as full | The witnesses parked after three periods, where they had taken 25. Nothing was on time |
 | The answer to a knock tells of the parking | Stations sent 33 packets an epoch, where they had sent 70. Nothing was on time, since their dials filled the link |
-| Stations dial a parked witness seldom, and places grow slowly until epochs are on time | LINK |
+| Stations dial a parked witness seldom, and places grow slowly until epochs are on time | 30 packets an epoch. Still nothing was on time, nor in the 12 epochs after. What fills the link then was not found |
 
 ## Wrong guesses
 
@@ -37,5 +37,6 @@ Its log showed why. The first cut was right, and no epoch was late, but waits of
 
 - Stations should resend more slowly to a witness that is only late. That is the likeliest next gain.
 - Waking all reaches at once overloads a witness that is 75% busy, and a waking has not been profiled.
+- Reaches that cannot sign are served last, but no run has shown that. With one gauge taken away, reaches of `patient` liars went on signing.
 - Nothing here was run with a witness of a whole core or more.
-- Two lying witnesses once stopped every reach after a partition under parking. Sixteen simulated runs of that scene, without its swap, all went on signing, so the cause is still unknown.
+- Two lying witnesses once stopped every reach after a partition under parking. Eleven simulated runs of that scene, without its swap, all went on signing, so the cause is still unknown.
