@@ -57,7 +57,7 @@ The disk had room for about seven reaches. The controller cut to one, so the dis
 ## What it costs, and what is left
 
 - A hung or failed log stops all of a witness's reaches. A fault in one reach's own files still stops only that reach.
-- Damage to the very last write of the marks looks like a power cut. If the data directory is lost as well, the witness is like one that was put back with its mark.
+- Damage that leaves the newest writes of the marks readable, as zeros or as noise, looks like a power cut. If the data directory is lost as well, the witness is like one that was put back with its mark.
 - Over 256 reaches, a witness that is killed loses up to 16 epochs of its spare reports, and a backup of a running one ends up to 64 epochs early.
 - A start still writes each reach's open files again, in case the last process failed to sync them: 7.4 writes a reach on real processes. Knowing that the last stop was clean would save most of them.
 - A station's second sync stays. It serves a reading only once that is durable ([bug 248](bug-248-station-served-before-sync.md)), and the next sync is a period away.

@@ -40,6 +40,11 @@ impl Recorder {
         Ok(())
     }
 
+    /// For a directory that may have been replaced. The log's entries count only under a tag that is there.
+    pub fn reopen(&self) {
+        *lock(&self.disk) = None;
+    }
+
     fn dir(&self) -> PathBuf {
         self.archive.dir().join("state")
     }
@@ -57,23 +62,36 @@ mod tests {
 
     use super::*;
 
+    fn start(dir: &std::path::Path) -> (Recorder, Archive) {
+        let schedule = Schedule { period_ms: 5000, phase_ms: 0 };
+        let archive = Archive::open(&dir.join("r01"), ReachId(1), schedule).unwrap();
+        (Recorder::open(SharedLog::in_dir(dir), archive.clone()).unwrap(), archive)
+    }
+
     #[test]
     fn d5_a_crowded_relay_that_is_killed_gets_back_what_it_had_served() {
         let dir = tempfile::tempdir().unwrap();
-        let (reach, schedule) = (ReachId(1), Schedule { period_ms: 5000, phase_ms: 0 });
-        let start = || {
-            let archive = Archive::open(&dir.path().join("r01"), reach, schedule).unwrap();
-            (Recorder::open(SharedLog::in_dir(dir.path()), archive.clone()).unwrap(), archive)
-        };
-        let (recorder, archive) = start();
+        let (recorder, archive) = start(dir.path());
         archive.share_the_disk_among(1000);
         for _source in 0..2 {
             recorder.record(vec![(7..=7, "proof".into())], &[(7, Outcome::Missed)]).unwrap();
         }
-        assert_eq!(outcomes_on_disk(archive.dir(), reach).unwrap().count(), 0);
-        for archive in [archive, start().1] {
+        assert_eq!(outcomes_on_disk(archive.dir(), archive.reach()).unwrap().count(), 0);
+        for archive in [archive, start(dir.path()).1] {
             assert_eq!(archive.outcome(7), Some(Outcome::Missed));
             assert_eq!(archive.missed_proofs(7..=7), ["proof"]);
         }
+    }
+
+    #[test]
+    fn d5_a_crowded_relay_whose_reach_has_come_back_empty_keeps_what_it_serves_next() {
+        let dir = tempfile::tempdir().unwrap();
+        let (recorder, archive) = start(dir.path());
+        archive.share_the_disk_among(1000);
+        recorder.record(Vec::new(), &[(7, Outcome::Missed)]).unwrap();
+        std::fs::remove_dir_all(archive.dir()).unwrap();
+        recorder.reopen();
+        recorder.record(Vec::new(), &[(8, Outcome::Missed)]).unwrap();
+        assert_eq!(start(dir.path()).1.outcome(8), Some(Outcome::Missed));
     }
 }

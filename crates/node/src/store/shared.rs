@@ -152,7 +152,7 @@ impl SharedLog {
                 None => journal.erase(&label),
             }
         }
-        journal.commit().inspect_err(|_| {
+        journal.commit().and_then(|()| journal.require_its_place()).inspect_err(|_| {
             *open = None;
             self.0.failures.fetch_add(1, SeqCst);
         })

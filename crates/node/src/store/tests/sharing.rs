@@ -287,3 +287,43 @@ fn d5_a_failed_write_to_the_log_stops_every_reach_until_it_is_opened_anew() {
     let (values, _) = witness.open(2).1;
     assert_eq!(Vec::from_iter(values.keys()), ["lock-epochs-1", "mark"]);
 }
+
+#[test]
+fn d5_a_log_that_is_deleted_under_a_running_witness_confirms_nothing_more() {
+    let home = tempdir().unwrap();
+    let witness = Witness::start(home.path());
+    let (mut store, _) = witness.open(1);
+    lock(&mut store, 1, 10);
+    fs::remove_dir_all(home.path().join("data")).unwrap();
+    store.put(&label("permit"), b"p").unwrap();
+    assert!(store.sync().is_err());
+    lock(&mut witness.open(1).0, 2, 10);
+    drop((store, witness));
+    assert_eq!(find(home.path(), 1).0["mark"], [2]);
+}
+
+#[test]
+fn c5_nor_does_a_log_of_marks_whose_end_is_unreadable_or_cut_off() {
+    // The larger locks take the log into its other file.
+    for first_bytes in [20, 24_000] {
+        let home = tempdir().unwrap();
+        let (mut store, _) = Witness::start(home.path()).open(1);
+        (0..6).for_each(|round| lock(&mut store, round, first_bytes));
+        (6..18).for_each(|round| lock(&mut store, round, 1000));
+        let sound = files(home.path());
+        let end_of = |path: &PathBuf| sound[path].windows(1000).position(|it| it == [17; 1000]);
+        let paths = [0, 1].map(|it| home.path().join(format!("identity.marks-1.{it}")));
+        let (path, end) = paths.iter().find_map(|it| Some((it, end_of(it)?))).unwrap();
+        let block = end - end % 4096;
+        let mut unreadable = sound[path].clone();
+        unreadable.resize(unreadable.len().max(block + 8192), 0);
+        unreadable[block..block + 8192].fill(b'\n');
+        for damaged in [unreadable, sound[path][..block - 4096].into()] {
+            let mut disk = sound.clone();
+            disk.insert(path.clone(), damaged);
+            let disk = copy(&disk, home.path());
+            assert_eq!([(); 2].map(|()| find(disk.path(), 1).1), [None, None]);
+        }
+        assert_eq!(find(copy(&sound, home.path()).path(), 1).1, Some(vec![17]));
+    }
+}
