@@ -39,9 +39,12 @@ class Desk(BaseHTTPRequestHandler):
         request = self.path, self.headers["Authorization"], self.headers["Content-Type"]
         is_known = request == ("/in/?from=basin", "Bearer secret", "application/json")
         status = self.server.status if is_known else 401
-        if status == 204:
+        if status in (200, 204):
             self.server.taken.append(notice)
         self.send_response(status)
+        if status == 200:
+            # A body that never comes.
+            self.send_header("Content-Length", "1")
         self.end_headers()
 
 
@@ -125,7 +128,7 @@ def test_the_page_waits_for_the_all_clear_and_a_refused_notice_holds_back_no_oth
         basin.use_sensor(gauge.sensor())
         basin.up()
         wait_for("the complaint", lambda: "One is lost" in warnings(basin))
-        agency.status = 204
+        agency.status = 200
         page = playwright.chromium.launch(executable_path=program("chromium")).new_page()
         page.goto(basin.url("/reaches/r01"))
         expect(page.locator("#warning-r01")).to_contain_text("Flood watch")
@@ -134,3 +137,4 @@ def test_the_page_waits_for_the_all_clear_and_a_refused_notice_holds_back_no_oth
         expect(page.locator("#clear-r01")).to_contain_text("All clear since")
         expect(page.locator("#warning-r01")).to_be_hidden()
         wait_for("the all clear", lambda: agency.told() == [("alert", None)])
+        wait_for("its delivery", lambda: "notices" not in warnings(basin))

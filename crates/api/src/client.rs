@@ -145,18 +145,36 @@ impl Client {
         timeout(self.timeout, open).await.map_err(|_| ClientError::TimedOut)?
     }
 
-    /// Sends any request. `server` is whose turns it waits for.
-    pub async fn exchange(
+    /// Sends any request, and reads no body, so that a long or unfinished one cannot hide the status.
+    pub async fn status_of(
+        &self,
+        server: &str,
+        request: request::Builder,
+        body: Bytes,
+    ) -> Result<u16, ClientError> {
+        self.in_turn(server, async { Ok(self.send(request, body).await?.status().as_u16()) }).await
+    }
+
+    async fn exchange(
         &self,
         server: &str,
         request: request::Builder,
         body: Bytes,
     ) -> Result<Answer, ClientError> {
+        self.in_turn(server, async { Answer::read(self.send(request, body).await?).await }).await
+    }
+
+    /// The wait for one of the server's turns counts towards the timeout.
+    async fn in_turn<T>(
+        &self,
+        server: &str,
+        ask: impl Future<Output = Result<T, ClientError>>,
+    ) -> Result<T, ClientError> {
         let first = || Semaphore::new(REQUESTS_PER_SERVER).into();
         let turns = lock(&self.turns).entry(server.into()).or_insert_with(first).clone();
         let exchange = async {
             let _turn = turns.acquire().await;
-            Answer::read(self.send(request, body).await?).await
+            ask.await
         };
         timeout(self.timeout, exchange).await.map_err(|_| ClientError::TimedOut)?
     }

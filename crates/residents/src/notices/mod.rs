@@ -106,6 +106,7 @@ impl Notifier {
         let subject = Subject { place: &self.duty, status: self.status };
         let silence_ms = u64::from(self.notify.silent_after_s) * 1000;
         let silence_ms = silence_ms.max(crate::stale_after_ms(archive));
+        outbox.send_if_modified(|it| it.note_stages(&self.duty));
         loop {
             // The feed's watcher has waited for this epoch's reports, and knows its scale.
             let judged = given.borrow_and_update().course.latest;
@@ -175,7 +176,6 @@ impl Notifier {
             request = request.header(AUTHORIZATION, value);
         }
         let body = serde_json::to_vec(notice).map_err(|error| error.to_string())?;
-        let answer = self.client.exchange(url, request, body.into()).await;
-        answer.map(|it| it.status).map_err(|error| error.to_string())
+        self.client.status_of(url, request, body.into()).await.map_err(|error| error.to_string())
     }
 }

@@ -135,6 +135,14 @@ impl Outbox {
         }
     }
 
+    /// Forgets a stage that the settings have lost, so that it is news if it comes back. Readings that pass while
+    /// there are no stages are never held against later ones.
+    pub fn note_stages(&mut self, duty: &Place) -> bool {
+        let is_lost = |name: &mut String| duty.stages.iter().all(|it| it.name != *name);
+        self.stage.take_if(is_lost).is_some()
+            | self.judged_ms.take_if(|_| duty.stages.is_empty()).is_some()
+    }
+
     /// A message that had expired before this relay first saw it is no news.
     pub fn note_alerts(&mut self, subject: Subject, given: &Given, now_ms: u64) -> bool {
         let names = || given.alerts.iter().map(|it| &it.heading().name);
@@ -179,12 +187,14 @@ impl Outbox {
                 self.silent_since_ms = Some(last_ms);
                 let since = newest_ms.map(|_| format!(" since {when}")).unwrap_or_default();
                 let news = format!("no level{since}. No warning can be raised or ended.");
-                subject.notice(Kind::Silent, &format!("silent-{last_ms}"), now_ms, None, &news)
+                // This date is the same at every relay, and comes before any relay's end of the silence.
+                let began_ms = newest_ms.map_or(now_ms, |it| it + silence_ms);
+                subject.notice(Kind::Silent, &format!("silent-{last_ms}"), began_ms, None, &news)
             }
             Some(since_ms) if since_ms < last_ms && !is_long(last_ms) => {
                 self.silent_since_ms = None;
                 let news = format!("there is a level again, of {when}.");
-                subject.notice(Kind::Resumed, &format!("resumed-{since_ms}"), last_ms, None, &news)
+                subject.notice(Kind::Resumed, &format!("resumed-{since_ms}"), now_ms, None, &news)
             }
             _ => return false,
         };

@@ -14,18 +14,20 @@ fn config() -> String {
 struct Agency {
     relay: Relay,
     outbox: Outbox,
+    settings: String,
 }
 
 impl Agency {
     fn new() -> Self {
         let mut relay = Relay::new();
         relay.restart(&config(), 0);
-        Self { relay, outbox: Outbox::default() }
+        Self { relay, outbox: Outbox::default(), settings: config() }
     }
 
     fn run(&mut self, minute: u64) {
         self.relay.run(minute);
-        let [_, duty] = Config::parse(&config()).unwrap().reaches[0].public_and_duty();
+        let [_, duty] = Config::parse(&self.settings).unwrap().reaches[0].public_and_duty();
+        self.outbox.note_stages(&duty);
         let (archive, given) = (&self.relay.archive, &self.relay.watcher.given);
         let subject = Subject { place: &duty, status: AlertStatus::Actual };
         let unread = given.course.latest.and_then(|it| self.outbox.unread(&duty, archive, it));
@@ -108,6 +110,38 @@ fn a_silence_is_told_once_and_not_while_a_relay_catches_up() {
     assert_eq!(agency.told(), [(Kind::Silent, None, false)]);
     agency.flow(120..121, CALM_MM);
     assert_eq!(agency.told(), [(Kind::Resumed, None, false)]);
+}
+
+#[test]
+fn a_silence_ends_after_it_began_though_the_next_reading_is_older() {
+    let mut agency = Agency::new();
+    agency.flow(0..10, CALM_MM);
+    agency.run(15);
+    agency.relay.learn(10..13, CALM_MM);
+    agency.run(16);
+    agency.run(18);
+    let told = agency.take();
+    assert!(told.iter().map(|it| it.kind).eq([Kind::Silent, Kind::Resumed, Kind::Silent]));
+    assert!(told.is_sorted_by(|a, b| a.time < b.time), "{told:?}");
+}
+
+#[test]
+fn a_stage_that_is_taken_out_of_the_settings_is_forgotten() {
+    let public = config().replace(", notify_only = true", "");
+    for other in [public.clone(), public.replace("\"Minor\"", "\"Minor\", notify_only = true")] {
+        let mut agency = Agency::new();
+        let stages_told = |agency: &mut Agency| {
+            Vec::from_iter(agency.take().into_iter().filter(|it| it.text.contains("the Major")))
+        };
+        agency.flow(0..1, MAJOR_MM);
+        assert_eq!(stages_told(&mut agency).len(), 1);
+        agency.settings = other;
+        agency.flow(1..5, CALM_MM);
+        agency.restart();
+        agency.settings = config();
+        agency.flow(5..6, MAJOR_MM);
+        assert!(matches!(&stages_told(&mut agency)[..], [it] if it.text.contains("has reached")));
+    }
 }
 
 #[test]
