@@ -13,7 +13,7 @@
   <updated>{{ words::rfc3339(&self.updated_ms()) }}</updated>
   {%- for (reach, entry, is_borrowed) in entries %}
   {%- let site = feed.site_of(is_borrowed) %}
-  <entry{% if let Some(wording) = feed.issuer.wording %}{% if !is_borrowed %} xml:lang="{{ wording.language }}"{% endif %}{% endif %}>
+  <entry{% if let Some(language) = entry.language %} xml:lang="{{ language }}"{% endif %}>
     <id>{{ entry.entry_id }}</id>
     <title>{{ entry.labelled_title() }}</title>
     <updated>{{ words::rfc3339(entry.heading.sent_ms) }}</updated>

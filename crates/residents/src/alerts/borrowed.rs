@@ -65,6 +65,7 @@ impl Borrower {
             summary: "Another server has this message. Open it to see whether a warning stands."
                 .into(),
             xml: String::new(),
+            language: None,
         })
     }
 

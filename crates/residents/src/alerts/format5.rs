@@ -146,6 +146,7 @@ pub fn read(json: &str, settings: &Settings, site: &str, now_ms: u64) -> io::Res
         let heading =
             cancel.former.as_ref().unwrap_or(&author).heading(cancel.name(), cancel.time_ms);
         given.cancels.push(Document {
+            language: None,
             entry_id: entry_id(&heading),
             title: format!("{}: earlier messages are replaced", place.name),
             summary: NOTE.into(),

@@ -50,6 +50,9 @@ pub struct Document {
     pub title: String,
     pub summary: String,
     pub xml: String,
+    /// Of the wording that it was written by, which the settings may since have changed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub language: Option<String>,
 }
 
 impl Document {
@@ -189,9 +192,10 @@ impl Draft<'_> {
         let advice = self.instruction().map(|it| format!(" {it}")).unwrap_or_default();
         let summary = self.description() + &advice;
         let hysteresis_mm = self.settings.place.hysteresis_mm;
+        let language = self.settings.issuer.wording.as_ref().map(|it| it.language.clone());
         let Self { heading, reading, before, stage, references, .. } = self;
         let (begins_a_flood, stage) = (before.is_none() && stage.is_some(), stage.cloned());
-        let document = Document { heading, entry_id, title, summary, xml };
+        let document = Document { heading, entry_id, title, summary, xml, language };
         Alert { document, reading, stage, settings, hysteresis_mm, references, begins_a_flood }
     }
 

@@ -84,6 +84,9 @@ impl Wording {
                     "`{key}` has an unknown placeholder or a stray brace. It takes {known}"
                 ));
             }
+            if let Some(name) = names.iter().find(|it| !sentence.contains(&format!("{{{it}}}"))) {
+                return Err(format!("`{key}` lacks its placeholder {{{name}}}"));
+            }
         }
         Ok(())
     }

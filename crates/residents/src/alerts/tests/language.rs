@@ -26,11 +26,22 @@ fn a_message_is_wholly_in_its_language_and_names_stay_as_they_are() {
 }
 
 #[test]
+fn a_message_keeps_its_language_when_the_settings_change() {
+    let mut relay = Relay::steady(11);
+    relay.run(10);
+    relay.restart(&config(), 10);
+    relay.run(10);
+    let languages = relay.watcher.given.documents().map(|it| it.listed().language);
+    assert_eq!(Vec::from_iter(languages), [None, Some("de".into())]);
+}
+
+#[test]
 fn a_wording_that_is_incomplete_or_mistyped_is_refused() {
     for (good, wrong, clue) in [
         ("stands =", "# stands =", "missing field `stands`"),
         ("{low}", "{level}", "`bracket` has an unknown placeholder"),
         ("Warnung {stage}", "Warnung {stage", "It takes {stage}"),
+        ("bei {level} m", "bei m", "`level` lacks its placeholder {level}"),
         ("\"de\"", "\"de_DE\"", "`language` must be"),
         ("\"de\"", "\"German\"", "`language` must be"),
         ("\",\"", "\"'\"", "`decimal_mark` must be"),
