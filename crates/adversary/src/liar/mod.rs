@@ -32,6 +32,7 @@ mod forgery;
 mod gang;
 mod habits;
 mod hoard;
+mod hush;
 mod late_asks;
 mod late_bids;
 mod late_precommit;

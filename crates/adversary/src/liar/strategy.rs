@@ -21,6 +21,7 @@ use super::false_missed::FalseMissed;
 use super::flood::Flood;
 use super::forged_proposals::ForgedProposals;
 use super::hoard::Hoard;
+use super::hush::Hush;
 use super::late_asks::LateAsks;
 use super::late_bids::LateBids;
 use super::late_precommit::LatePrecommit;
@@ -60,6 +61,9 @@ pub enum Strategy {
     Slander,
     /// Forces the wait for late reports, and spoils each attempt in the way that is blamed least.
     Patient,
+    /// Uses the stations' promises. It is not among [`Self::ALL`], from which seeds draw, so that each
+    /// seed that a test names keeps its scene.
+    Hush,
 }
 
 macro_rules! tricks {
@@ -102,6 +106,7 @@ impl Strategy {
             Self::Worst => "worst",
             Self::Slander => "slander",
             Self::Patient => "patient",
+            Self::Hush => "hush",
         }
     }
 
@@ -186,6 +191,7 @@ impl Strategy {
                     BadCoordinator::stalling()
                 ],
             },
+            Self::Hush => tricks![Hush::default()],
             Self::Mixed => tricks![],
         }
     }

@@ -37,7 +37,8 @@ impl FromStr for Lie {
     type Err = String;
 
     fn from_str(name: &str) -> Result<Self, String> {
-        let named = Self::all().into_iter().find(|lie| lie.to_string() == name);
+        let mut lies = Self::all().into_iter().chain([Self::Strategy(Strategy::Hush)]);
+        let named = lies.find(|lie| lie.to_string() == name);
         named.ok_or_else(|| format!("no liar is called {name}"))
     }
 }

@@ -73,6 +73,13 @@ fn a2_a4_a8_late_reveals_come_at_the_end_of_every_wait() {
 }
 
 #[test]
+fn a1_a8_hushers_use_the_promises_of_stations_and_make_false_ones() {
+    let attacks =
+        ["promises_forestalled", "signatures_minted", "false_promises", "needless_questions"];
+    assert_carried_out(Strategy::Hush, &attacks);
+}
+
+#[test]
 fn a3_a8_bad_leaders_try_every_abuse() {
     let attacks = [
         "proposals_withheld",
