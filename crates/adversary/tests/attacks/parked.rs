@@ -2,8 +2,13 @@
 
 use basin_adversary::sim::{Link, NodeId, Plan};
 use basin_protocol::consensus::{self, Settled};
+use basin_protocol::history::{self, Learned};
 use basin_protocol::verdict::Verdict;
 use basin_protocol::wire::{Message, ToStation, ToWitness};
+use basin_reading::{Reading, Signature};
+use basin_threshold::rehearsal::sign_together;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 
 use crate::script::*;
 use crate::stage::*;
@@ -11,8 +16,12 @@ use crate::stage::*;
 const LIAR: NodeId = WITNESSES[0];
 const PARKED: [NodeId; 2] = [11, 12];
 
+fn plan() -> Plan {
+    Plan::of(SMALL, 5).link(Link::between_ms(70, 70))
+}
+
 fn stage() -> Stage {
-    Stage::new(Plan::of(SMALL, 5).link(Link::between_ms(70, 70)), 3)
+    Stage::new(plan(), 3)
 }
 
 impl Stage {
@@ -46,6 +55,20 @@ impl Stage {
             _ => None,
         });
         precommits.contains_key(&witness)
+    }
+
+    /// What the liars can make once the first side has given its shares.
+    fn reading(&self, level_mm: i32) -> Message {
+        let vaults = Vec::from_iter((0..5).map(|id| self.world.node(id).disk.vault()));
+        let held = Vec::from_iter(vaults.iter().filter_map(|it| it.shares().next_back()));
+        let (charter, epoch) = (&self.world.charter, self.epoch);
+        let text = Reading::new(charter.reach, charter.schedule, epoch, level_mm).message();
+        let (shares, dice) =
+            (Vec::from_iter(held.iter().map(|it| &it.share)), &mut ChaCha8Rng::seed_from_u64(0));
+        let signed = sign_together(&held[0].sharing, &shares, text.as_bytes(), dice);
+        let signature = Signature::from_bytes(&signed.expect("they are a quorum"));
+        let signed = Learned::Signed { epoch, level_mm, signature };
+        Message::History(history::Message::News(signed.into()))
     }
 }
 
@@ -105,4 +128,33 @@ fn l2_a8_witnesses_that_serve_one_after_the_other_get_no_second_level_signed() {
         stage.world.run_for_ms(8 * DELTA_MS);
         assert!(second().is_empty(), "both sides sign");
     }
+}
+
+/// The same, but the liars give the first witness the signature before it parks. It has not passed that on,
+/// because the stations have promised to ask (A8).
+#[test]
+fn l2_a8_nor_do_they_if_the_first_holds_the_signature_and_the_stations_have_promised_to_ask() {
+    let mut stage = Stage::after_healthy_epochs(plan(), 3);
+    stage.world.set_parked(&PARKED[1..], true);
+    stage.next_epoch();
+    let permits = stage.split_permits();
+    let sign = |stage: &mut Stage, at: usize| {
+        let asked = Vec::from_iter(SIDES[at].iter().map(|&id| (id, &permits[at])));
+        stage.world.call_to_sign(LIAR, &asked)
+    };
+    stage.until(stage.promised_ms(SIDES[1][0]) - 2 * DELTA_MS);
+    stage.send_views(&PARKED[..1], HIGH_MM);
+    stage.show_the_proposal(0, &permits[0]);
+    assert!(stage.gets_a_precommit(PARKED[0], &permits[0]));
+    let first = sign(&mut stage, 0);
+    stage.world.run_for_ms(DELTA_MS + 10);
+    let reading = stage.reading(first().pop_first().expect("the first side signs"));
+    show(&mut stage.world, LIAR, &PARKED[..1], &reading);
+    stage.world.set_parked(&PARKED[..1], true);
+    stage.world.set_parked(&PARKED[1..], false);
+    stage.world.run_for_ms(DELTA_MS / 2);
+    assert!(stage.gets_a_precommit(PARKED[1], &permits[1]));
+    let second = sign(&mut stage, 1);
+    stage.world.run_for_ms(8 * DELTA_MS);
+    assert!(second().is_empty(), "both sides sign");
 }

@@ -140,6 +140,33 @@ fn a7_nor_does_it_on_disks_that_take_50_ms() {
     }
 }
 
+/// The stations have promised to speak up, so the honest witness sends them nothing unasked. It precommits
+/// at any moment around the promised time, and dies 3Δ after the first side has signed.
+#[test]
+fn a8_a_promise_gets_no_second_level_signed_once_the_honest_witness_is_dead() {
+    for asked_ms in (1..6 * DELTA_MS).step_by(70) {
+        let mut stage = Stage::after_healthy_epochs(far_flung(), 3);
+        stage.next_epoch();
+        assert!(stage.promised_ms(SIDES[1][0]) < 5 * DELTA_MS);
+        let [high, low] = stage.rivals();
+        let liars = stage.permit(high.clone());
+        let prevotes = liars.value.grounded().expect("it is a level").proposal.prevotes.clone();
+        let lock = Settled { votes: prevotes, ..liars.clone() };
+        let ask = ToWitness::Epochs(consensus::Message::Precommit(lock, liars.votes.0[&0]));
+        stage.until(asked_ms);
+        stage.send_views(&[HONEST_WITNESS], HIGH_MM);
+        show(&mut stage.world, LIAR, &[HONEST_WITNESS], &Message::ToWitness(ask));
+        stage.world.run_for_ms(DELTA_MS / 2);
+        let unanimous = stage.world.forge_permit((&WITNESSES, 0), (stage.epoch, high.0), high.1);
+        let asked = Vec::from_iter(SIDES[0].iter().map(|&id| (id, &unanimous)));
+        let first = stage.world.call_to_sign(LIAR, &asked);
+        stage.world.run_for_ms(3 * DELTA_MS);
+        assert_eq!(first().len(), 1, "asked at {asked_ms} ms");
+        stage.world.crash(HONEST_WITNESS);
+        assert!(!stage.gets_a_share(SIDES[1], low), "asked at {asked_ms} ms, both sides sign");
+    }
+}
+
 /// Stations sign on silence, since the honest witness may as well be dead.
 #[test]
 #[should_panic(expected = "both sides sign")]

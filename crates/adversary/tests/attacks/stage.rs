@@ -47,12 +47,24 @@ pub fn is_in_range(level_mm: &i32) -> bool {
     (3030..=3070).contains(level_mm)
 }
 
+/// The honest gauges read 3030 to 3070.
+fn healthy(plan: Plan) -> World {
+    let mut world = World::new(plan);
+    (0..SMALL).for_each(|id| world.set_gauge(id, move |_| Some(3000 + 10 * id as i32)));
+    assert!(world.run_until_signing());
+    world
+}
+
 impl Stage {
-    /// The honest gauges read 3030 to 3070.
     pub fn new(plan: Plan, lying_witnesses: usize) -> Self {
-        let mut world = World::new(plan);
-        (0..SMALL).for_each(|id| world.set_gauge(id, move |_| Some(3000 + 10 * id as i32)));
-        assert!(world.run_until_signing());
+        Self::of(healthy(plan), lying_witnesses)
+    }
+
+    /// A liar is the next epoch's first coordinator, and the stations will make promises for it (A1).
+    pub fn after_healthy_epochs(plan: Plan, lying_witnesses: usize) -> Self {
+        let mut world = healthy(plan);
+        world.run_epochs(1);
+        world.run_to_turn_of(WITNESSES[0]);
         Self::of(world, lying_witnesses)
     }
 
@@ -93,6 +105,15 @@ impl Stage {
             }
             _ => None,
         })
+    }
+
+    /// How long after the tick this station has promised to speak up.
+    pub fn promised_ms(&self, station: NodeId) -> u64 {
+        let promises = self.told(|it| match it {
+            ToWitness::Report { epoch, promised_ms, .. } if *epoch == self.epoch => *promised_ms,
+            _ => None,
+        });
+        promises[&station].into()
     }
 
     /// These stations' reports and the liars', with the sound level that is nearest to the lie.

@@ -13,6 +13,8 @@ pub struct Leftovers {
     echoed: BTreeMap<Seat, Seats>,
     /// When to show them, and the authors of the proposal that a station without an echo is sent.
     due: Option<(u64, Seats)>,
+    /// Those authors, once that time has come.
+    assumed: Seats,
     /// The authors whose reports are worth their bytes.
     scored: Seats,
     /// The stations have been shown two reports of these authors lately.
@@ -21,11 +23,15 @@ pub struct Leftovers {
 
 impl Leftovers {
     pub fn new(exposed: Seats) -> Self {
-        Self { echoed: BTreeMap::new(), due: None, scored: Seats::default(), exposed }
+        let (assumed, scored) = Default::default();
+        Self { echoed: BTreeMap::new(), due: None, assumed, scored, exposed }
     }
 
-    pub fn on_echo(&mut self, station: Seat, authors: Seats) {
-        self.echoed.insert(station, authors);
+    /// Returns the authors whose reports it has wrongly taken the station to hold. One with a late promise
+    /// is sent no proposal, and a coordinator may show it a thinner one before it asks (A8).
+    pub fn on_echo(&mut self, station: Seat, authors: Seats) -> Seats {
+        let is_first = self.echoed.insert(station, authors).is_none();
+        if is_first { self.assumed.without(authors) } else { Seats::default() }
     }
 
     /// The echoes are in 3Δ later. A report that comes by 5Δ is scored however quick the proposal was.
@@ -51,6 +57,7 @@ impl Leftovers {
         held: &Reports,
     ) -> Vec<(Seats, ReportList)> {
         let Some((_, proposed)) = self.due.take_if(|it| it.0 <= now_ms) else { return Vec::new() };
+        self.assumed = proposed;
         let convicted = held.convicted().without(self.exposed);
         self.exposed = self.exposed.with(convicted);
         let unscored = held.authors().without(self.scored);

@@ -124,10 +124,12 @@ impl Node {
         self.parking.told.clear();
         let open = turn.view(&self.known).epoch();
         let near = (open.saturating_sub(1)..=open + 1).filter(|_| is_parked);
-        let unsigned = near.filter(|it| turn.ledger.signed_mm(*it).is_none());
-        self.parking
-            .unshown
-            .extend(unsigned.flat_map(|it| self.known.history.proposals.of(it)).cloned());
+        let (unsigned, signed): (Vec<_>, Vec<_>) =
+            near.partition(|it| turn.ledger.signed_mm(*it).is_none());
+        let unsigned = unsigned.into_iter().flat_map(|it| self.known.history.proposals.of(it));
+        // It has passed a signature on to no station that has promised to ask (A8).
+        let signed = signed.into_iter().filter_map(|it| self.witness.as_ref()?.unshown(it));
+        self.parking.unshown.extend(unsigned.chain(signed).cloned());
         // T1: one signature gives every station what it would otherwise ask for.
         if let Some(word) = (!is_parked).then(|| self.give_its_word(turn)).flatten() {
             turn.send(self.peers_but(None), &word);

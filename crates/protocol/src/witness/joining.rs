@@ -150,6 +150,11 @@ impl Joining {
         self.is_sent && self.grounded.as_ref().is_some_and(|it| it.proposal.level_mm == level_mm)
     }
 
+    /// The proposal, until it has joined. Stations may lack that and the signature alike (L2).
+    pub fn unshown(&self) -> Option<&Proposal> {
+        self.grounded.as_ref().filter(|_| !self.is_sent).map(|it| &it.proposal)
+    }
+
     pub fn wake_at_ms(&self) -> Option<u64> {
         self.sends_at_ms().or(self.calls_by_ms)
     }
@@ -209,6 +214,8 @@ impl Joining {
 }
 
 fn unanimous_permit(view: View<'_>, epoch: Epoch) -> Option<&Permit> {
-    let witnesses = view.known.rosters.at(epoch).witnesses.len();
-    view.known.history.permit(epoch).filter(|it| it.settled().votes.0.len() == witnesses)
+    let (roster, permit) = (view.known.rosters.at(epoch), view.known.history.permit(epoch)?);
+    // A mere quorum of the roster before a removal has as many votes.
+    let (generation, votes) = (permit.settled().generation, permit.settled().votes.0.len());
+    (generation == roster.generation && votes == roster.witnesses.len()).then_some(permit)
 }

@@ -57,6 +57,17 @@ impl Open {
         !self.has_prevoted && self.choosing.has_chosen()
     }
 
+    /// K7: the reports that a late echo turns out to lack.
+    pub fn on_echo(&mut self, from: NodeKey, authors: Seats) -> Option<Effect> {
+        let Instance { epoch, roster } = self.choosing.instance();
+        let lacking = self.leftovers.on_echo(roster.station_seat(&from)?, authors);
+        let reports = self.choosing.gathering.reports().first_of(lacking);
+        let (epoch, generation) = (*epoch, roster.generation);
+        (!reports.is_empty()).then(|| {
+            Effect::to_stations(vec![from], ToStation::Leftovers { epoch, generation, reports })
+        })
+    }
+
     /// What is due to the stations: the proof of the tick (T3), and reports to score (K7).
     fn show(&mut self, now_ms: u64) -> Vec<Effect> {
         let freed = self.choosing.gathering.free(now_ms);
