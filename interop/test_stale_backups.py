@@ -34,3 +34,12 @@ def test_a_backup_fails_if_its_witness_has_fallen_behind_the_others(tmp_path):
         assert alone.returncode == 0 and "the history ends early" in alone.stderr, alone.stderr
         basin.config_file("w1").with_name("identity.r01.pem").unlink()
         assert "r01 has a history, but there is no" in back_up("w1", "unpinned").stderr
+
+
+def test_the_room_that_a_witness_has_made_before_a_founding_is_no_history(tmp_path):
+    with small_basin(tmp_path, witnesses=4) as basin:
+        archive = basin.config_file("w1").with_name("data") / "r01/archive"
+        archive.mkdir(parents=True)
+        (archive / "v2-0000100000.outcomes").write_bytes(bytes(256 << 10))
+        argv = [BASIN, "backup", "witness", basin.config_file("w1"), "-o", tmp_path / "backup"]
+        assert "r01: no history yet" in subprocess.run(argv, capture_output=True, text=True).stderr

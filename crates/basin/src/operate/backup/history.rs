@@ -46,7 +46,7 @@ pub fn make(config: &Path, output: &Path) -> Result<()> {
         let Some(key) = key.filter(|_| dir.exists()) else {
             if key.is_some() {
                 lost.push(format!("{id} has a key, but there is no {}", dir.display()));
-            } else if dir.exists() && outcomes_on_disk(&dir, id)?.next().is_some() {
+            } else if dir.exists() && has_an_outcome(&dir, id)? {
                 lost.push(format!("{id} has a history, but there is no {}", pin.display()));
             } else {
                 note(format_args!("{id}: no history yet"));
@@ -82,6 +82,11 @@ pub fn make(config: &Path, output: &Path) -> Result<()> {
     ensure!(faults.is_empty(), "{} is written, but lacks a reach: {faults}", output.display());
     require_whole(tallies).with_context(|| format!("{} is written", output.display()))?;
     say(format_args!("Wrote {}. It holds no secret.", output.display()))
+}
+
+/// A witness makes its files ahead of time, even before the founding. One that cannot be read may hold anything.
+fn has_an_outcome(dir: &Path, reach: ReachId) -> Result<bool> {
+    Ok(outcomes_on_disk(dir, reach)?.any(|file| !file.is_ok_and(|it| it.is_empty())))
 }
 
 /// A history that ends early may be all that there is, so only the other witnesses can show a lack.
