@@ -327,3 +327,15 @@ fn c5_nor_does_a_log_of_marks_whose_end_is_unreadable_or_cut_off() {
         assert_eq!(find(copy(&sound, home.path()).path(), 1).1, Some(vec![17]));
     }
 }
+
+#[test]
+fn c5_a_lock_whose_copy_cannot_be_written_stops_the_reach() {
+    let home = tempdir().unwrap();
+    let witness = Witness::start(home.path());
+    let (mut store, _) = witness.open(1);
+    lock(&mut store, 1, 10);
+    witness.logs[1].fail_from_now_on();
+    store.put(&label("lock-epochs-2"), b"lock").unwrap();
+    assert!(format!("{:#}", store.sync().unwrap_err()).contains("identity.marks-*"));
+    assert_eq!(witness.open(1).1.1, Some(vec![1]));
+}
