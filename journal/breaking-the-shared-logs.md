@@ -18,7 +18,7 @@ No run made a witness vote twice. The second find shows only that its guard was 
 
 | Trial | Runs | Result |
 |---|--:|---|
-| A witness and a relay lose their power (17 times), are killed or are stopped, and start with their peers paused. One reach is dark for up to 22 epochs in every other round. With 2 and with 258 charters | 26 | Each served again all that it had streamed |
+| A witness and a relay lose their power (17 times), are killed or are stopped, and start with their peers paused. One reach is dark for up to 22 s in every other round. With 2 and with 258 charters | 26 | Each served again all that it had streamed |
 | `data/` is emptied, put back from a live copy, or loses its shared logs or one reach's state. Three of four witnesses at once with their marks, or one without. With 2 and with 258 charters | 20 | Readings resumed within 4 s, and no two servers disagreed |
 | A full disk for 100 s, then a power cut, with 3 and with 258 charters | 2 | Nothing that was served was lost |
 | Data of 0.2.0 after a kill, with one witness emptied and two killed as they first start, and then three more restarts | 1 | Nothing was lost |
