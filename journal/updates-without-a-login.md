@@ -23,9 +23,10 @@ A failure reaches the desk as a warning of the station. Without that, the first 
 It went back from, or refused, a program that fails its check, one that exits, one that hangs, and a unit whose sandbox has no network. It then installed a good release, and the earlier one again. All 119 epochs of that span were signed. After a reboot in the middle of a trial, it ran the installed release and said why.
 A reach of 30, a real radio, `https` and a change of wire format were not tried.
 
-Two first guesses were wrong:
+Three first guesses were wrong:
 - The update's unit was ordered after the station's. When it was stopped in a trial, the station's restart waited for that stop, for 90 s.
 - The script went back in a trap on its exit. systemd signals every process of a unit, and in one run that killed the trap's own command, so the release stayed on trial. `ExecStopPost` now goes back, which also covers `SIGKILL`.
+- A trial demanded that the reach sign. So a reach that a release had stopped could never go back: [the account](an-agency-tries-it.md).
 
 ## What it does not do
 A trial shows ten minutes. A release that fails later, or that only withholds its signature shares, is bounded by nothing but the operator's steps. The script does not refuse `'*'`, since the last step of every rollout is that.

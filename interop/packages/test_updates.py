@@ -181,3 +181,15 @@ def test_a_station_installs_only_a_signed_release_that_works_and_no_epoch_is_los
         assert shell(f"chmod +x /usr/share/basin/update; {SERVE}; sleep 1") is not None
         assert not site.update()
         site.wait_until_well("10 went back, since its trial was cut short")
+
+        # A reach that does not sign takes an earlier release, and no later one.
+        site.publish("10")
+        assert site.update()
+        shell("systemctl stop basin-station@r01-s02 basin-station@r01-s03 basin-station@r01-s04")
+        wait_for("the stop", lambda: shell("basin fleet /var/lib/basin | grep 'NOT SIGNING'"))
+        site.publish("basin")
+        assert site.update()
+        assert site.installed() == version
+        site.publish("10")
+        assert not site.update()
+        site.wait_until_well("10 waits: ")
