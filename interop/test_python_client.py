@@ -40,7 +40,8 @@ def connect(tmp_path: Path) -> Iterator[Connect]:
         class Handler(BaseHTTPRequestHandler):
             def do_GET(self) -> None:
                 with contextlib.suppress(ConnectionError):
-                    self.wfile.writelines(answer(self.path.split("?")[0].split("/")[-1]))
+                    path = self.path if "?nonce=" in self.path else self.path.split("?")[0]
+                    self.wfile.writelines(answer(path.split("/")[-1]))
 
         server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
         threading.Thread(target=server.serve_forever, args=[0.05], daemon=True).start()
@@ -294,3 +295,34 @@ def test_a_source_can_neither_hide_a_change_of_datum_nor_make_up_a_recent_one(
     since = datetime.fromtimestamp(3 * PERIOD_MS / 1000, UTC)
     frame = connect(relay("", "NAVD88", "NGVD29"), honest).history(since, "1970-01-02")
     assert list(frame.datum) == ["NAVD88"] * 2
+
+
+@pytest.mark.parametrize(
+    ("generations", "is_replayed", "kind"),
+    [
+        ([0, 0, 1, 1], False, "Bracket"),
+        ([0, 1, 1, 1], False, "Unconfirmed"),
+        ([0, 0, 0, 0], True, "Unconfirmed"),
+        ([], False, "Unconfirmed"),
+    ],
+)
+def test_a_bracket_needs_the_witnesses_word_that_the_reach_has_not_grown(
+    connect: Connect, generations: list[int], is_replayed: bool, kind: str
+) -> None:
+    """Two reports prove a bracket among the voucher's three stations, and nothing among six."""
+    seated = [witnesses.Witness(generation=it) for it in generations]
+
+    def relay(leaf: str) -> Iterator[bytes]:
+        epoch, body = int(time.time() * 1000) // PERIOD_MS - 1, None
+        if leaf == "voucher":
+            body = witnesses.voucher(SECRET, PERIOD_MS, 0, seated or WITNESSES)
+        elif leaf == "reports":
+            body = [
+                {"epoch": it, "reports": witnesses.reports(it, 9)[:2]} for it in (epoch, epoch + 1)
+            ]
+        elif seated:
+            nonce = "0" * 64 if is_replayed else leaf.partition("nonce=")[2]
+            body = [it.answer(nonce) for it in seated] * 2
+        yield OK + json.dumps(body).encode()
+
+    assert type(connect(relay).reported()).__name__ == kind

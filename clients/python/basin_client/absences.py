@@ -49,7 +49,7 @@ class Absences:
 
         def ask(source: Source, deadline: Deadline) -> range:
             voucher, first = self._voucher_of(source, deadline), 0
-            if not (voucher.was_recovered and source.json("status", deadline)["caught_up"]):
+            if not (voucher.recovery and source.json("status", deadline)["caught_up"]):
                 return range(0)
             try:
                 newest = source.json("pages/latest", deadline)

@@ -32,7 +32,8 @@ class Voucher(NamedTuple):
     phase_ms: int
     roster: bytes
     witnesses: list[Ed25519PublicKey]
-    was_recovered: bool
+    # The number of the last recovery, or zero.
+    recovery: int
     # It came with the text of its roster, which gives the next two.
     has_its_roster: bool
     datum: str | None
@@ -72,7 +73,7 @@ def check_voucher(reach: str, key: Ed25519PublicKey, signed: Json) -> Voucher:
         **numbers,
         roster=roster,
         witnesses=list(map(Ed25519PublicKey.from_public_bytes, keys)),
-        was_recovered="recovery" in annex,
+        recovery=int(annex.get("recovery", "0").split()[0]),
         has_its_roster=has_its_roster,
         datum=annex.get("datum"),
         scale_from_epoch=int(annex.get("scale", 0)),

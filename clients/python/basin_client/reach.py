@@ -65,7 +65,7 @@ class Reach:
     def reported(self) -> Bracket | Unconfirmed | None:
         """Where the river stands now by the stations' own reports, even while nothing is signed."""
         voucher = max(self._vouchers(), key=lambda it: (it.from_epoch, it.has_its_roster))
-        return newest_reported(self._sources, voucher)
+        return newest_reported(self.name, self._sources, voucher)
 
     def stream(self, after: int | None = None) -> Iterator[Reading]:
         """Each reading after that epoch, or from now on: once, in order and for ever."""

@@ -2,19 +2,29 @@
 
 Any 15 reports of 30 stations include an honest one. So an honest gauge has reached the 15th
 highest, and one is no higher than the 15th lowest. Fewer reports may all be lies.
+
+A source could show a voucher from before the reach grew, by whose size a few liars are enough. So a
+bracket also takes the witnesses' fresh word that the voucher's roster is still in force.
 """
 
 import base64
+import contextlib
+import functools
+import hashlib
+import secrets
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from .asking import Sources
+from .asking import Sources, Unavailable
 from .proofs import Json, Voucher
 from .source import Deadline, Source
+
+# Of a source's answers to one nonce, and of the steps from that nonce to the one that is signed.
+MOST_ANSWERS = MOST_STEPS = 64
 
 
 class Bracket(NamedTuple):
@@ -29,7 +39,7 @@ class Bracket(NamedTuple):
 
 
 class Unconfirmed(NamedTuple):
-    """Reports that are too few to prove anything. It is for people, and never for a gate."""
+    """Reports that are too few, or of a roster in doubt. It is for people, and never for a gate."""
 
     epoch: int
     time_ms: int
@@ -40,7 +50,7 @@ class Unconfirmed(NamedTuple):
     highest_mm: int
 
 
-def newest_reported(sources: Sources, voucher: Voucher) -> Bracket | Unconfirmed | None:
+def newest_reported(reach: str, sources: Sources, voucher: Voucher) -> Bracket | Unconfirmed | None:
     """The newer bracket of the running epoch and the last, or else the fuller summary."""
     last = (int(time.time() * 1000) - voucher.phase_ms) // voucher.period_ms
     epochs = range(max(last - 1, voucher.from_epoch), last + 1)
@@ -52,7 +62,8 @@ def newest_reported(sources: Sources, voucher: Voucher) -> Bracket | Unconfirmed
 
     pooled = {key: mm for answer in sources.ask(gather) for key, mm in answer.items()}
     levels = {at: sorted(mm for (it, _), mm in pooled.items() if it == at) for at in epochs}
-    found = [_summed_up(voucher, epoch, it) for epoch, it in levels.items() if it]
+    is_in_force = functools.cache(lambda: _is_in_force(reach, sources, voucher))
+    found = [_summed_up(voucher, epoch, it, is_in_force) for epoch, it in levels.items() if it]
     brackets = [it for it in found if isinstance(it, Bracket)]
     return brackets[-1] if brackets else max(found[::-1], key=lambda it: it.reports, default=None)
 
@@ -73,10 +84,38 @@ def _genuine(voucher: Voucher, entry: Json) -> Iterator[tuple[tuple[int, str], i
         yield (epoch, name), level_mm
 
 
-def _summed_up(voucher: Voucher, epoch: int, levels_mm: list[int]) -> Bracket | Unconfirmed:
+def _is_in_force(reach: str, sources: Sources, voucher: Voucher) -> bool:
+    """Whether so many witnesses know no later roster that one of them is honest."""
+    nonce, own = secrets.token_bytes(32), voucher.recovery << 32 | voucher.generation
+    keys = {it.public_bytes_raw().hex(): it for it in voucher.witnesses}
+    needed, confirming = (len(keys) + 1) // 3 + 1, set()
+
+    def ask(source: Source, deadline: Deadline) -> None:
+        for it in source.json(f"present?nonce={nonce.hex()}", deadline)[:MOST_ANSWERS]:
+            signed = nonce
+            for step in map(bytes.fromhex, it["path"][:MOST_STEPS]):
+                pair = b"".join(sorted([signed, step]))
+                signed = hashlib.sha256(b"basin nonces v1\n" + pair).digest()
+            text = f"basin present v1\nreach {reach}\nnonce {signed.hex()}\n"
+            text += "".join(
+                f"{at} {it[at]:d}\n" for at in ("clock_ms", "unvoted_from", "generation")
+            )
+            with contextlib.suppress(InvalidSignature, KeyError):
+                keys[it["witness"]].verify(base64.b64decode(it["signature"]), text.encode())
+                if it["generation"] <= own:
+                    confirming.add(it["witness"])
+
+    with contextlib.suppress(Unavailable):
+        sources.ask(ask, lambda: len(confirming) >= needed)
+    return len(confirming) >= needed
+
+
+def _summed_up(
+    voucher: Voucher, epoch: int, levels_mm: list[int], is_in_force: Callable[[], bool]
+) -> Bracket | Unconfirmed:
     liars, count = (len(voucher.stations) - 1) // 2, len(levels_mm)
     head = epoch, epoch * voucher.period_ms + voucher.phase_ms, voucher.datum, count
-    if count <= liars:
+    if count <= liars or not is_in_force():
         return Unconfirmed(*head, levels_mm[0], levels_mm[(count - 1) // 2], levels_mm[-1])
     ends_mm = levels_mm[liars], levels_mm[-1 - liars]
     return Bracket(*head, min(ends_mm), max(ends_mm))

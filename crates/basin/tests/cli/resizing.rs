@@ -1,8 +1,12 @@
 //! A reach grows and shrinks under one key (O15), and closes (O16).
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::thread;
+
 use serde_json::Value;
 
-use crate::rig::{Rig, epoch_of, eventually};
+use crate::rig::{Rig, ask, epoch_of, eventually};
 use crate::swaps::roster;
 
 fn assert_has_the_reports_of(rig: &Rig, epoch: u64, stations: usize) {
@@ -123,4 +127,54 @@ fn o16_a_closed_reach_raises_no_alarm_and_its_history_outlasts_every_member() {
     assert!(!whole.contains("unknown"), "{whole}");
     let relay = rig.process("relay1").http;
     assert_eq!(rig.ok(&format!("export http://{relay} --reach r01")), whole);
+    let listed = rig.basin("reports b --reach r01").output().unwrap();
+    let warned = String::from_utf8(listed.stderr).unwrap();
+    let lacking = warned.split_once("no report of ").and_then(|it| it.1.split(' ').next());
+    assert!(listed.status.success() && !warned.contains("bounds"), "{warned}");
+    assert!(lacking.is_none_or(|it| it.parse::<u64>().unwrap() < 24), "after the end: {warned}");
+}
+
+/// Two of the first three stations are as many liars as six bear, and would set a bound among three.
+#[test]
+fn o15_reports_proves_no_bound_by_the_voucher_of_a_smaller_reach() {
+    let rig = Rig::signing("--reaches 1 --stations 3 --witnesses 4 --relays 1 --period-ms 1500");
+    let old = eventually("a voucher", || rig.get_json("relay1", "/v1/reaches/r01/voucher"));
+    let small = next_epoch(&rig);
+    rig.write("grow.csv", "out,in\n,r01-s04\n,r01-s05\n,r01-s06\n");
+    rig.ok("swap b --list grow.csv");
+    let large = next_epoch(&rig);
+    next_epoch(&rig);
+    let has_bounds = |source: &str| {
+        let listed = rig.ok(&format!("reports {source}"));
+        [small, large].map(|epoch| {
+            let row = listed.lines().find(|it| it.starts_with(&format!("r01,{epoch},"))).unwrap();
+            !row.split(',').nth(7).unwrap().is_empty()
+        })
+    };
+    assert_eq!(has_bounds("b"), [true, true]);
+    for hides_the_newest in [false, true] {
+        let liar = TcpListener::bind("127.0.0.1:0").unwrap();
+        let source = format!("http://{}", liar.local_addr().unwrap());
+        let (relay, old) = (rig.process("relay1").http, old.clone());
+        thread::spawn(move || {
+            for mut client in liar.incoming().flatten() {
+                let lines = BufReader::new(&client).lines().map_while(Result::ok);
+                let head = Vec::from_iter(lines.take_while(|it| !it.is_empty()));
+                let path = head[0].split(' ').nth(1).unwrap();
+                let mut json: Value = serde_json::from_str(&ask(&relay, path).unwrap().1).unwrap();
+                if path.contains("/reports?") {
+                    for entry in json.as_array_mut().unwrap() {
+                        entry["voucher"] = old.clone();
+                        entry["reports"].as_array_mut().unwrap().truncate(2);
+                    }
+                } else if path.ends_with("/voucher") && hides_the_newest {
+                    json = old.clone();
+                }
+                write!(client, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{json}").ok();
+            }
+        });
+        let [before, after] = has_bounds(&source);
+        assert!(!after, "two reports of six prove a bound");
+        assert!(before || hides_the_newest);
+    }
 }

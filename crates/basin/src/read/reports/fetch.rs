@@ -24,7 +24,7 @@ const BATCHES_AT_ONCE: usize = 16;
 pub struct Relays {
     client: Client,
     /// Of those that answer.
-    addresses: Vec<String>,
+    pub addresses: Vec<String>,
     checker: Checker,
 }
 
@@ -124,7 +124,7 @@ impl Relays {
     }
 }
 
-fn voucher_of(json: &ReportsJson) -> Option<Voucher> {
+pub fn voucher_of(json: &ReportsJson) -> Option<Voucher> {
     json.voucher.clone().map(|it| SignedVoucher::from(it).voucher)
 }
 

@@ -2,6 +2,7 @@
 
 mod fetch;
 mod plot;
+mod seating;
 
 use std::io::{self, Write};
 use std::ops::Range;
@@ -15,8 +16,9 @@ use basin_archive::dates::When;
 use basin_reading::{Epoch, Schedule};
 use futures_util::TryStreamExt;
 
-use self::fetch::Relays;
+use self::fetch::{Relays, voucher_of};
 use self::plot::Plot;
+use self::seating::Seating;
 use crate::read::history::Dates;
 use crate::shared::progress::Progress;
 use crate::shared::show;
@@ -61,7 +63,9 @@ pub async fn run(args: Args) -> Result<()> {
     let (reach, key) = args.source.one_keyed_reach().await?;
     let asked = args.epochs(reach.schedule)?;
     let (relays, held) = Relays::find(&reach, key).await?;
-    let epochs = asked.start.max(held.start)..asked.end.min(held.end);
+    let mut epochs = asked.start.max(held.start)..asked.end.min(held.end);
+    let seating = Seating::of(&relays.addresses, reach.id, &key, epochs.clone()).await;
+    epochs.end = epochs.end.min(seating.closed_from.unwrap_or(Epoch::MAX));
     let every =
         (u64::from(args.step.unwrap_or(0)) * 1000).div_ceil(reach.schedule.period_ms).max(1);
     let mut plot = Plot::new(reach.id, reach.schedule, epochs.clone(), every);
@@ -69,8 +73,12 @@ pub async fn run(args: Args) -> Result<()> {
     let (mut batches, mut unproved) = (pin!(relays.batches(epochs.clone(), every)), 0);
     let (mut without_reports, mut failure) =
         (epochs.end.saturating_sub(epochs.start).div_ceil(every), None);
-    while let Some(batch) = batches.try_next().await? {
-        for json in &batch.epochs {
+    let mut unbounded = 0;
+    while let Some(mut batch) = batches.try_next().await? {
+        for json in &mut batch.epochs {
+            if voucher_of(json).is_none_or(|it| !seating.bears_out(json, &it)) {
+                unbounded += usize::from(json.outcome.bound_mm.take().is_some());
+            }
             let mut rows = Vec::new();
             if last_voucher.is_none() {
                 writeln!(rows, "{HEADER}")?;
@@ -88,6 +96,11 @@ pub async fn run(args: Args) -> Result<()> {
     }
     if unproved > 0 {
         note(format_args!("warning: left out {unproved} reports that the key does not bear out"));
+    }
+    if unbounded > 0 {
+        note(format_args!(
+            "warning: left out the bounds of {unbounded} epochs, since no relay proves which stations the reach had then"
+        ));
     }
     ensure!(
         last_voucher.is_some(),
