@@ -124,6 +124,9 @@ export class Gauge {
 
   /** The flood stage of the newest checked reading, whatever has happened since, or a higher one of a bracket. */
   get stage() {
+    // Nothing will ever lift the last warning of a closed reach, so it expires as the feed's does.
+    const last_ms = Math.max(this.latest?.time_ms ?? 0, this.bracketed?.time_ms ?? 0);
+    if (this.info.closed && Date.now() - last_ms > this.info.all_clear_ms) return undefined;
     return higher(this.course.stage, this.info.stages.find((it) => it.level_mm === this.bracketed?.stage_mm));
   }
 

@@ -51,15 +51,16 @@ struct Summary<'a> {
 
 impl<'a> Summary<'a> {
     fn of(basin: &'a Basin) -> Self {
-        let warning = |it: &'a Reach| Some((&it.place, it.course().stage(&it.place)?));
+        let warning = |it: &'a Reach| Some((&it.place, it.stage()?));
         let mut warnings = Vec::from_iter(basin.reaches.values().filter_map(warning));
         warnings.sort_by_key(|(_, stage)| Reverse(stage.severity));
         let now_ms = basin.present_ms();
         let is_in_doubt = |it: &&Reach| {
-            it.archive.latest().is_none_or(|latest| {
-                it.is_stale(latest.time_ms)
-                    || !it.place.stage_epochs(&it.archive).contains(&latest.epoch)
-            })
+            !it.archive.has_closed()
+                && it.archive.latest().is_none_or(|latest| {
+                    it.is_stale(latest.time_ms)
+                        || !it.place.stage_epochs(&it.archive).contains(&latest.epoch)
+                })
         };
         Self {
             now_ms,

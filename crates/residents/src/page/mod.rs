@@ -203,6 +203,14 @@ impl Reach {
         self.given.borrow().course.within(&epochs).with(&self.place, latest)
     }
 
+    /// Nothing will ever lift the last warning of a closed reach, so it expires as the feed's does.
+    fn stage(&self) -> Option<&Stage> {
+        let course = self.course();
+        let age_ms =
+            self.archive.present_ms().saturating_sub(course.latest.map_or(0, |it| it.time_ms));
+        course.stage(&self.place).filter(|_| !self.archive.has_closed() || age_ms <= EXPIRE_MS)
+    }
+
     fn outcomes(&self, span_ms: u64) -> impl Iterator<Item = OutcomeJson> {
         let epochs = recent_epochs(&self.archive, span_ms);
         let outcomes = epochs.clone().zip(self.archive.outcomes(epochs));
@@ -226,7 +234,7 @@ impl Reach {
             cannot_warn: !self.place.stages.is_empty()
                 && newest.is_some_and(|it| stage_epochs.is_empty() || stage_epochs.end <= it),
             reports,
-            stage: self.course().stage(&self.place),
+            stage: self.stage(),
         }
     }
 }
