@@ -122,10 +122,13 @@ fn c6_a_permit_that_can_never_be_signed_does_not_stop_the_reach() {
         Message::History(history::Message::Answer(it) | history::Message::News(it)) => {
             letter.to < 5 && it.settled.iter().any(|it| it.span.first == epoch)
         }
+        // No station may get the permit, or it would have the restored witnesses sign it.
+        Message::ToStation(ToStation::Proposal(shown, Some(_))) => shown.proposal.epoch == epoch,
         message => is_a_call_for(epoch, &message),
     });
     world.run_epochs(4);
     assert!((5..9).all(|id| unsigned_permits(&world, id)[0].span.first == epoch));
+    assert!((0..5).all(|id| unsigned_permits(&world, id).is_empty()));
     let with_the_permit = snapshots(&world);
     // A later reading would end the wait by itself.
     (0..5).for_each(|id| world.set_gauge(id, |_| None));
