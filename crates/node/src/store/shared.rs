@@ -33,6 +33,8 @@ const CONFIRMED: &str = "";
 /// Between the beginnings of two syncs. Without a gap the logs would fill any disk, and all else would queue.
 const GAP_FOR_EACH_REACH: Duration = Duration::from_micros(50);
 const LONGEST_GAP: Duration = Duration::from_millis(50);
+/// A quick disk needs no more than so many times what a sync takes. An epoch waits for three gaps.
+const GAP_IN_SYNCS: u32 = 4;
 
 pub type Tag = u64;
 
@@ -62,6 +64,7 @@ struct Open {
     reaches: BTreeSet<ReachId>,
     /// When the last group was taken.
     began: Instant,
+    mean_sync: Duration,
 }
 
 /// The commits that will share the next sync.
@@ -137,13 +140,13 @@ impl SharedLog {
 
     fn write_the_group(&self) -> io::Result<()> {
         let mut open = lock(&self.0.open);
-        if let Some(Open { began, reaches, .. }) = &mut *open {
+        if let Some(Open { began, reaches, mean_sync, .. }) = &mut *open {
             let gap = (GAP_FOR_EACH_REACH * reaches.len() as u32).min(LONGEST_GAP);
-            thread::sleep(gap.saturating_sub(began.elapsed()));
+            thread::sleep(gap.min(*mean_sync * GAP_IN_SYNCS).saturating_sub(began.elapsed()));
             *began = Instant::now();
         }
         let Group { commits, .. } = mem::take(&mut *lock(&self.0.waiting));
-        let Some(Open { journal, .. }) = &mut *open else { return Ok(()) };
+        let Some(Open { journal, began, mean_sync, .. }) = &mut *open else { return Ok(()) };
         let failures = self.0.failures.load(SeqCst);
         for (label, value) in commits.into_iter().filter(|it| it.0 == failures).flat_map(|it| it.1)
         {
@@ -152,7 +155,9 @@ impl SharedLog {
                 None => journal.erase(&label),
             }
         }
-        journal.commit().and_then(|()| journal.require_its_place()).inspect_err(|_| {
+        let written = journal.commit().and_then(|()| journal.require_its_place());
+        *mean_sync = (*mean_sync * 15 + began.elapsed()) / 16;
+        written.inspect_err(|_| {
             *open = None;
             self.0.failures.fetch_add(1, SeqCst);
         })
@@ -179,6 +184,7 @@ impl Place {
                 _lock,
                 reaches: BTreeSet::new(),
                 began: Instant::now(),
+                mean_sync: Duration::ZERO,
             })
         };
         open().with_context(|| format!("cannot open {self}"))
