@@ -39,6 +39,17 @@ Read these first, since they replace many of the older rules below. [what-is-lef
 | [leaving-a-view-out](leaving-a-view-out.md) | A lying witness cannot force a second turn of bids for good |
 | [many-stations-in-one-process](many-stations-in-one-process.md) | The load program, and what grew with the reaches |
 | [parking-whole-reaches](parking-whole-reaches.md) | An overloaded witness serves some reaches in full |
+| [places-from-supply-and-cost](places-from-supply-and-cost.md) | How many reaches an overloaded witness serves |
+| [the-price-of-a-wait](the-price-of-a-wait.md) | A wait costs its fourth power |
+| [the-floor-after-the-overtime](the-floor-after-the-overtime.md) | Why a steep flood cannot be 99.5% on time with this range |
+| [fewer-messages-in-an-epoch](fewer-messages-in-an-epoch.md) | The proposal travels with its permit, and most echoes go |
+| [the-price-of-a-turn](the-price-of-a-turn.md) | What packets, turns and allocation cost a witness |
+| [shared-logs](shared-logs.md) | All of a witness's reaches share their syncs |
+| [what-a-relay-costs](what-a-relay-costs.md) | A relay's CPU and connections |
+| [a-hundred-thousand-stations](a-hundred-thousand-stations.md) | Five witnesses and 1,000 reaches, on separate machines |
+| [resizing](resizing.md) | A reach changes its size, and closes |
+| [notices-to-the-agency](notices-to-the-agency.md) | Alerts and silences are posted to the agency's system |
+| [updates-without-a-login](updates-without-a-login.md) | Stations take signed releases on trial |
 | [attacking-the-votes](attacking-the-votes.md) | The unanimous permit, freed locks and parking, attacked together |
 | [a-calibration-voids-reports](a-calibration-voids-reports.md) | A dam and a station's record across a calibration that is learned late |
 | [testing-warnings-gauges-and-receipts](testing-warnings-gauges-and-receipts.md) | A hidden flood, a silenced trace and receipts for the future |
@@ -561,7 +572,7 @@ Each entry says what was fixed, and what is left.
 | [fewer-syncs](fewer-syncs.md) | Fewer syncs, and none on the machine's thread | Stands |
 | [half-aggregated-reports](half-aggregated-reports.md) | Half-aggregated reports | Stands |
 | [no-idle-polling](no-idle-polling.md) | No idle polling | Stands |
-| [one-log-for-many-reaches](one-log-for-many-reaches.md) | One log for many reaches, or files for each | Stands |
+| [one-log-for-many-reaches](one-log-for-many-reaches.md) | One log for many reaches, or files for each | Reversed in [shared-logs](shared-logs.md) |
 | [routine-key-work](routine-key-work.md) | Routine key work: fewer sharings, and cheaper ones | Stands |
 | [sealed-datagrams](sealed-datagrams.md) | Sealed datagrams beside QUIC | Stands |
 | [second-link](second-link.md) | A station's second link | Stands |
