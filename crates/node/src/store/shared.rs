@@ -34,7 +34,7 @@ const CONFIRMED: &str = "";
 const GAP_FOR_EACH_REACH: Duration = Duration::from_micros(50);
 const LONGEST_GAP: Duration = Duration::from_millis(50);
 /// A quick disk needs no more than so many times what a sync takes. An epoch waits for three gaps.
-const GAP_IN_SYNCS: u32 = 4;
+const GAP_IN_SYNCS: u32 = 2;
 
 pub type Tag = u64;
 
