@@ -54,4 +54,4 @@ What a machine really saves is about 5 MiB, once: the code that a station needs 
 
 A witness is no slower. Five witnesses took 207, 169 and 160 ms in three spans of 12 s, and 199, 168 and 164 without the order, side by side on one core.
 
-The list is 900 KB, and goes stale as the code changes: each function that it lacks can cost 64 KB. `scripts/station-code` renews it. It covers a healthy station whose gauge is a trace, so liars or a Modbus gauge touch more.
+The list is 900 KB, and goes stale as the code changes: each function that it lacks can cost 64 KB. A few later commits already raised a new station from 11.0 to 12.5 MiB. `scripts/station-code` renews it. It covers a healthy station whose gauge is a trace, so liars or a Modbus gauge touch more.
