@@ -75,6 +75,9 @@ fn a4_two_levels_of_an_author_are_relayed_once_to_whoever_has_not_signed_and_a_t
     }
     let relayed = rig.bids().map(|(_, to, it)| (to, it.bid.level_mm, it.signatures.0.len()));
     assert_eq!(Vec::from_iter(relayed), [(2, 130, 2), (3, 130, 2), (3, 131, 3)]);
+    // From now on no bid is kept back.
+    rig.offer(bid(1, 130, &[2])).unwrap();
+    assert_eq!(Vec::from_iter(rig.bids().skip(3).map(|(_, to, _)| to)), [1, 3]);
 }
 
 #[test]
