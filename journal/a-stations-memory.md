@@ -1,6 +1,9 @@
 # A station's resident memory
 
-**The problem.** A station had 23 to 27 MiB resident, and the target was 12. On amd64 it now has 11 to 12.7 MiB after its start, and 13.4 after two pages. **So the target is still missed,** and ARM gains nothing.
+**The problem.** A station had 23 to 27 MiB resident, and the target was 12. **It is still missed.**
+
+A link order gave 11 to 12.7 MiB after the start on amd64, and 13.4 after two pages. It is commit `cfcf22b8`, and was removed again. It missed the target too, gained nothing on ARM, and really saved 5 MiB of page cache.
+For that it needed a generated list of 900 KB, which a few commits made stale. Bring it back only as a step of making a release.
 
 ## Where the memory was
 
@@ -24,7 +27,7 @@ Each row is one station of 30, 15 to 25 s after `basin up`, in one run of a rele
 | Link order by crate | Computed: no gain | No |
 | Link order by crate and name, without the name's hash | 14.9 | No: one name covers every instance of a generic function, so the block is 8.2 MiB |
 | Link order by exact names | 11.5, before the founding | No: the hashes change with every version, dependency and compiler |
-| **Link order by names in the `v0` scheme, which spell out the types** | 11.0, and 12.7 from a copy on ext4 after 50 s | **Taken.** Wildcards stand for the crates' hashes. The link takes 4 s in place of 1 |
+| **Link order by names in the `v0` scheme, which spell out the types** | 11.0, and 12.7 from a copy on ext4 after 50 s | Built, and removed. Wildcards stand for the crates' hashes. The link takes 4 s in place of 1 |
 | The same with GNU ld 2.40, which ARM builds use | The link was stopped after 4.5 minutes | No, so only `lld` gets the list |
 | Fat LTO, in an earlier trial | 21.7 | No: its last step takes over five minutes |
 | `opt-level = "s"`, in an earlier trial | 20.7, from 26.1 | No: witnesses and relays run the same program, and are short of CPU |
