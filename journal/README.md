@@ -71,6 +71,8 @@ These entries record the trials of those decisions.
 | [upgrading-to-format-12](upgrading-to-format-12.md) | The upgrade from 0.2.0, in a flood |
 | [breaking-the-shared-logs](breaking-the-shared-logs.md) | Power cuts, emptied disks and damage under the shared logs |
 | [an-agency-tries-it](an-agency-tries-it.md) | The runbooks for notices, TLS and updates, on real processes |
+| [attacking-the-promises](attacking-the-promises.md) | Tries at a second reading and at hidden reports, behind the stations' silence |
+| [testing-resizes](testing-resizes.md) | The runbooks for resizing and closing, on real processes |
 | [replaced-tests-of-0-3-0](replaced-tests-of-0-3-0.md) | The tests that these changes replaced, checked |
 | [where-the-changes-met](where-the-changes-met.md) | The faults that showed only when all the changes ran together |
 
