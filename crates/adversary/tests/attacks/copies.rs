@@ -58,7 +58,7 @@ fn a4_a6_a_healthy_station_echoes_only_to_those_on_duty_and_no_bid_is_relayed() 
     assert_all_signed(&mut world, epochs);
 }
 
-/// The coordinator tells station 0 nothing. The second delay makes its last promise too late for this epoch.
+/// The coordinator tells station 0 nothing. After the second delay it makes no promise for this epoch.
 #[test]
 fn a8_a_station_that_the_coordinator_leaves_out_is_told_within_three_deltas_of_the_signing() {
     for earlier_delay_ms in [0, 600] {
@@ -88,6 +88,43 @@ fn a8_a_station_that_the_coordinator_leaves_out_is_told_within_three_deltas_of_t
             ) > 0
         );
         assert!(held_after_ms(&world, 0, epoch) < 8 * delta_ms);
+    }
+}
+
+/// The last two epochs were slow and this one is quick, so station 0 would ask only after the 3Δ.
+#[test]
+fn a8_a_station_whose_promise_is_too_late_is_told_without_asking() {
+    for is_signed in [true, false] {
+        let mut world = calm();
+        let (epoch, delta_ms) = (world.epoch() + 3, world.plan.delta_ms);
+        let liar = world.coordinator(epoch);
+        filter(&mut world, move |_, _, message| match message {
+            Message::ToWitness(ToWitness::Report { epoch: of, .. }) if *of < epoch => {
+                Fate::DelayMs(4 * delta_ms)
+            }
+            _ => Fate::Pass,
+        });
+        world.run_to_ms(tick_ms(&world, epoch) - 1);
+        drop_where(&mut world, move |from, to, message| {
+            let is_share = matches!(message, Message::ToWitness(ToWitness::Signing(_)));
+            (from, to) == (liar, 0) || (is_share && !is_signed)
+        });
+        let (tap, told_by_ms) = (Tap::on(&mut world), 200 + 3 * delta_ms);
+        world.run_to_ms(tick_ms(&world, epoch) + told_by_ms);
+        let late_promises = tap.count(|it| match it.message {
+            Message::ToWitness(ToWitness::Report { promised_ms: Some(ms), .. }) => {
+                it.from == 0 && u64::from(ms) > told_by_ms
+            }
+            _ => false,
+        });
+        assert_eq!(late_promises, 4);
+        let is_told = |it: &Sent| match &it.message {
+            Message::ToStation(ToStation::Proposal(..)) => !is_signed,
+            Message::History(_) => is_signed,
+            _ => false,
+        };
+        let told = tap.count(|it| it.to == 0 && it.from != liar && is_told(it));
+        assert_eq!(told, 3, "signed: {is_signed}");
     }
 }
 
@@ -124,9 +161,10 @@ fn a8_witnesses_without_nonces_sign_in_time_if_neither_on_duty_reaches_a_station
 }
 
 /// The liar alone gets shares, and shows the signature only to the witnesses, after so long.
+/// The last times are after the stations have repeated their echoes, and will ask no more.
 #[test]
 fn a8_a_signature_that_is_revealed_to_the_witnesses_at_any_time_soon_reaches_every_station() {
-    for after_ms in (0..1000).step_by(50) {
+    for after_ms in (0..2000).step_by(50) {
         let mut world = calm();
         let (epoch, delta_ms) = (world.epoch(), world.plan.delta_ms);
         let (liar, honest) = (world.coordinator(epoch), world.coordinator(epoch + 1));
