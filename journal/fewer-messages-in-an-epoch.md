@@ -75,7 +75,7 @@ So few epochs cannot show a rate of late ones.
 
 The changes moved the simulator's random stream, and `s7_the_worst_liars_cost_no_more_than_silent_ones_after_three_epochs` failed. None of them was active in the late epoch.
 One liar had not yet been tried, so its record was as clean as the honest stations', and it won the tie by its seat at every coordinator. A coordinator now breaks ties in favour of the signers of its last signature (S7).
-That also mended the scenes after one and two epochs of lies, of which one was a known issue. Liars that have signed honestly until then are last winners themselves, so it cannot help against them. Its effect on the rate of late epochs has not been measured.
+That also mended the scenes after one and two epochs of lies, of which one was a known issue. Liars that have signed honestly until then are last winners themselves, so it cannot help against them. No test shows them costing an epoch: about 170 variants of that scene, with other seeds and with the lies begun up to three epochs earlier, were all on time. Its effect on the rate of late epochs has not been measured.
 
 ## Not built
 

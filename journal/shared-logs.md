@@ -16,7 +16,7 @@ The script starts each file's write-back every 30 s, as Linux does by default. T
 | Shared logs, and files that wait in memory, without either | All | 304 | 1,819 | 106 |
 | The same, with growth in steps | All | 100 | 590 | 175 |
 | The same, with gaps of 25 ms | All | 46 | 376 | 163 |
-| **The same, with gaps of 50 ms (kept)** | All | 94, 97, 97 | 413, 358, 377 | 95 |
+| The same, with gaps of 50 ms | All | 94, 97, 97 | 413, 358, 377 | 95 |
 
 The first row flatters the old layout, since it has no spare locks. It is still a station's way, and the third is a server's way up to 256 reaches, so the script can still run both.
 The device merges some requests after the limit has counted them, so a full disk shows under 200.
@@ -27,6 +27,19 @@ The device merges some requests after the limit has counted them, so a full disk
 
 On real processes, 260 reaches of three stations ran at a period of 10 s, with two of four witnesses and the relay each on a device of 100 writes a second.
 All 1,300 epochs were signed. The witness and the relay were then killed, and started with their peers paused. Each served again all that it had served before.
+
+## Gaps that follow the disk
+
+A fixed gap of 50 ms made an epoch wait three times even on a quick disk. So a gap is now at most `GAP_IN_SYNCS` times the mean time of a sync.
+These runs had the same limit of 200 writes a second and 1,000 reaches, for 16 epochs, with a development build on a busy machine. All of them played every epoch.
+
+| `GAP_IN_SYNCS` | p50 | p99 | Writes a second |
+|---|--:|--:|--:|
+| **2 (kept)** | 65, 65, 64 | 561, 507, 607 | 171, 169, 171 |
+| 4 | 63, 63, 60 | 484, 455, 457 | 156, 153, 160 |
+| 8 | 70, 73, 76 | 377, 345, 387 | 126, 125, 120 |
+
+With 2 the disk keeps up, but only about 15% of it is left for pages and ceremonies, which the script does not play. A larger value leaves more room, and lengthens the wait on a quick disk, which these runs did not measure.
 
 ## The design
 
