@@ -37,7 +37,7 @@ These had 600 reaches, and `--times 2 10 --epochs 16 --busy 0.75`.
 | `6cedab38`, with the shorter gap | 16 to 23 | 1.0 to 1.4 | 150, or 50% | Still 145 in the eighth epoch | 12, or 20% |
 | `ec7db3d5`, nearly | 13 to 16 | 0.8 to 1.0 | About 150, or 50% | 535 in the 14th epoch | |
 
-I first took this for a regression of the controller. But the first row's calm was made dear by other tenants, so its quota was larger. A reading on time cost 28 ms there, and 26 to 30 ms in the others.
+I first took this for a regression of the controller. But the first row's calm was made dear by other tenants, so its quota was larger. A reading on time cost a witness 27 to 30 ms there, 28 to 42 in the second row, and 23 to 30 in the third.
 The slow return is real. In the second row two witnesses did not notice that their quota had grown. In the third, one noticed, woke all 600 reaches at once, fell behind on that and parked again.
 
 That witness's log shows where the capacity goes. It used 85% of its quota, but a served reach cost 25 ms and not 16, and 52 of its 178 places went to turns.

@@ -5,7 +5,7 @@
 The [first rule](parking-whole-reaches.md) cut a witness's places on every delay, and had 17 constants to keep that in bounds. With 48 reaches of 30 at twice the CPU, it had 26, 13, 3, 2 and 1 on time, and settled at 12, which was 42% of the capacity in all.
 Its log showed why. The first cut was right, and no epoch was late, but waits of a second went on while the backlog emptied, so it halved the places again. Six epochs after the overload, 22 of 48 were on time.
 
-**The targets are still not met.** [Sizing](../docs/sizing.md#an-overloaded-witness) has the runs. Each figure below is one run on a busy machine, where an epoch's cost in calm varied from 11 to 26 ms. So the capacities differ, and the two rules were never run alternately.
+**The targets are still not met.** With 48 reaches and 0.06 of a core for each witness, three overloads in a row at twice the CPU gave 31%, 12% and 24% of the capacity, and ten times gave 1%. [Whole cores do better](a-hundred-thousand-stations.md#overload-on-whole-cores). Each figure below is one run on a busy machine, where an epoch's cost in calm varied from 11 to 26 ms. So the capacities differ, and the two rules were never run alternately.
 
 ## The options
 
@@ -37,6 +37,4 @@ Its log showed why. The first cut was right, and no epoch was late, but waits of
 
 - Stations should resend more slowly to a witness that is only late. That is the likeliest next gain.
 - Waking all reaches at once overloads a witness that is 75% busy, and a waking has not been profiled.
-- Reaches that cannot sign are served last, but no run has shown that. With one gauge taken away, reaches of `patient` liars went on signing.
-- Nothing here was run with a witness of a whole core or more.
 - Two lying witnesses once stopped every reach after a partition under parking. Eleven simulated runs of that scene, without its swap, all went on signing, so the cause is still unknown.
