@@ -46,6 +46,7 @@ Read these first, since they replace many of the older rules below. [what-is-lef
 | [the-price-of-a-turn](the-price-of-a-turn.md) | What packets, turns and allocation cost a witness |
 | [shared-logs](shared-logs.md) | All of a witness's reaches share their syncs |
 | [what-a-relay-costs](what-a-relay-costs.md) | A relay's CPU and connections |
+| [costs-against-0-2-0](costs-against-0-2-0.md) | What all the savings gain together, and the long runs among liars |
 | [a-hundred-thousand-stations](a-hundred-thousand-stations.md) | Five witnesses and 1,000 reaches, on separate machines |
 | [resizing](resizing.md) | A reach changes its size, and closes |
 | [notices-to-the-agency](notices-to-the-agency.md) | Alerts and silences are posted to the agency's system |
@@ -64,6 +65,7 @@ These entries record the trials of those decisions.
 | Entry | About |
 |---|---|
 | [trials-on-five-witnesses](trials-on-five-witnesses.md) | Tries at a second reading, a false `missed`, a fork and a wrong order |
+| [a-pleader-that-stalls](a-pleader-that-stalls.md) | The `plead` liar can stop after one sharing |
 | [gates-in-a-flood](gates-in-a-flood.md) | What dams and relays said in a recorded flood beside 14 liars |
 | [testing-swaps-stages-and-datums](testing-swaps-stages-and-datums.md) | Calibrated swaps, flood stages and signs of life, on real processes |
 | [testing-the-challenge](testing-the-challenge.md) | A dam's start under faults and crowds, and `fleet` |
