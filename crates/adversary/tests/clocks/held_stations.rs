@@ -146,7 +146,7 @@ impl Siege {
     }
 }
 
-/// A station cannot tell that reports were left out (docs/guarantees.md#what-was-given-up).
+/// A station cannot tell that reports were left out (docs/guarantees.md#limits).
 #[test]
 fn three_lying_witnesses_move_no_gate() {
     let signed = [(2, 400), (1, 400), (1, 501)].map(|(up, by_mm)| {
