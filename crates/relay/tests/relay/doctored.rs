@@ -27,7 +27,7 @@ fn passes(lines: &[Value]) -> bool {
     audit(&group().key(), Extent::Whole, text.as_bytes()).is_ok()
 }
 
-/// As `docs/serving.md` picks them out with `jq`.
+/// As `docs/history.md` picks them out with `jq`.
 fn readings(lines: &[Value]) -> Vec<&Value> {
     lines.iter().filter(|line| line["status"] == "signed").collect()
 }

@@ -272,7 +272,7 @@ fn the_documented_commands_check_a_page_with_other_peoples_tools() {
         assert!(std::env::var_os("CI").is_none(), "jq, openssl and sha256sum must be installed");
         return eprintln!("skipped: jq, openssl or sha256sum is not installed");
     }
-    let blocks = include_str!("../../../../docs/serving.md").split("```sh\n").skip(1);
+    let blocks = include_str!("../../../../docs/history.md").split("```sh\n").skip(1);
     let script: String = blocks.map(|block| block.split_once("```").unwrap().0).collect();
     let (dir, lines) = (tempfile::tempdir().unwrap(), true_lines());
     let (page, outcomes) = (&lines[PAGES[1]], &lines[PAGES[0] + 1..PAGES[1]]);
