@@ -8,7 +8,7 @@ use basin_reputation::Logbook;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::rig::{Rig, eventually, signal};
+use crate::rig::{Rig, Stopped, eventually, signal, succeeded};
 use crate::sloping_reach::{COMFORT, Flood, LLANO, ONION_CREEK, Section};
 use crate::swaps::told;
 
@@ -348,4 +348,25 @@ fn o11_thirty_real_stations_sign_a_recorded_flood_with_14_of_them_out() {
         count("sound") >= 30 && ["drifting", "stuck", "silent"].map(count) == [0; 3],
         "{pages}"
     );
+}
+
+#[test]
+fn o11_a_node_that_starts_names_the_datum_before_it_has_read_its_state() {
+    let rig = Rig::signing(
+        "--reaches 1 --stations 4 --witnesses 1 --relays 1 --period-ms 1000 --delta-ms 60",
+    );
+    rig.write("t.csv", "raw_mm,level_mm\n0,100000\n1000,101000\n");
+    let rows = String::from_iter((1..=4).map(|it| format!("calibrate,r01-s0{it},t.csv\n")));
+    rig.write("list.csv", &format!("action,name,value\nset,datum,ODN\n{rows}"));
+    rig.ok("swap b --list list.csv --without-relay relay1");
+    let from_epoch = roster(&rig, 1)["from_epoch"].as_u64().unwrap();
+    let reading = rig.reading_after("r01-s01", from_epoch);
+    assert_eq!(reading["datum"], "ODN");
+
+    // The mark is read with the state, so a pipe in its place stalls that.
+    rig.kill("r01-s01");
+    succeeded(rig.shell("cd b/nodes/r01-s01; rm identity.r01.mark; mkfifo identity.r01.mark"));
+    let _station = Stopped::spawn(rig.basin("station b/nodes/r01-s01/config.toml"));
+    let path = format!("/v1/reaches/r01/epochs/{}", reading["epoch"]);
+    assert_eq!(eventually("the reading", || rig.get_json("r01-s01", &path)), reading);
 }

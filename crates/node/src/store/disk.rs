@@ -10,6 +10,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use basin_archive::{Archive, MissedRun};
@@ -17,7 +18,7 @@ use basin_protocol::durability::Needs;
 use basin_protocol::machine::Label;
 use basin_protocol::saved::{READING_PREFIX, SavedReading};
 use basin_protocol::statement::{encode, load};
-use basin_reading::{Epoch, GroupKey, Outcome, SignedPage};
+use basin_reading::{Epoch, GroupKey, Outcome, Roster, SignedPage};
 use bytes::Bytes;
 use zeroize::Zeroizing;
 
@@ -42,7 +43,9 @@ pub enum Write {
     /// This and the rest lie beside the identity.
     Key(Box<GroupKey>),
     FirstEpoch(Epoch),
-    Rosters(Vec<Bytes>),
+    /// Every amendment, and the new rosters. The disk publishes those itself, since it serves the
+    /// readings that follow them before the commit ends, and a reading takes its datum from its roster.
+    Rosters(Vec<Bytes>, Vec<(Arc<Roster>, Option<Bytes>)>),
 }
 
 impl Write {
@@ -197,7 +200,12 @@ impl Disk {
                 Write::Page(page) => pages.push(SignedPage::clone(page)),
                 Write::Key(key) => keys::save_pin(&self.pin_path, key)?,
                 Write::FirstEpoch(epoch) => keys::save_first_epoch(&self.pin_path, *epoch),
-                Write::Rosters(amendments) => keys::save_rosters(&self.pin_path, amendments)?,
+                Write::Rosters(amendments, new) => {
+                    keys::save_rosters(&self.pin_path, amendments)?;
+                    for (roster, amendment) in new.iter().cloned() {
+                        self.archive.publish_roster(roster, amendment);
+                    }
+                }
                 Write::Put(..) | Write::Erase(_) | Write::SyncMark => {}
             }
         }

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use basin_api::wire::{ReportsJson, VoucherWithRosterJson};
+use basin_api::wire::{DatumName, ReportsJson, VoucherWithRosterJson};
 use basin_protocol::roster::{Calibration, Table};
 use basin_reading::{Epoch, Report, SignedReport};
 use basin_residents::StagesByDatum;
@@ -249,4 +249,27 @@ async fn a_voucher_keeps_its_text_and_proves_the_datum_by_its_roster() {
     let annex = voucher.annex_in(&text).unwrap();
     assert_eq!((annex.scale, &annex.datum), (roster.annex.scale, &roster.annex.datum));
     assert_eq!(voucher.annex_in(&text.replace("NAVD88", "NGVD29")), None);
+}
+
+#[tokio::test]
+async fn a_reading_that_its_source_gives_on_an_unknown_datum_waits_for_its_roster() {
+    let mut rig = with_stages();
+    let (relay, first) = (rig.relay(), rig.first_epoch);
+    relay.until_keyed().await;
+    calibrate(&mut rig, first + 1);
+    // Its answers name the new datum, while its streams have yet to bring the roster.
+    let mut witness = rig.witnesses.remove(0);
+    let outcomes = [rig.group.reading_of(first, 1000), rig.group.reading_of(first + 1, ZERO_MM)];
+    let mut claims = outcomes.map(|it| rig.group.json(it));
+    claims[1].datum = DatumName::of(rig.rosters.newest());
+    let answer = axum::routing::get(async move || axum::Json(claims));
+    witness.serve_instead(axum::Router::new().route("/v1/reaches/r07/epochs", answer));
+    relay.until_holding(outcomes[0]).await;
+    assert_eq!(relay.archive.outcome(first + 1), None);
+
+    witness.learn(&rig.rosters);
+    witness.record(&outcomes);
+    witness.serve();
+    relay.until_holding(outcomes[1]).await;
+    assert_eq!(relay.archive.latest().unwrap().datum, claims[1].datum);
 }

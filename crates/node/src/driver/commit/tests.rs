@@ -2,7 +2,9 @@ use std::fs;
 use std::path::Path;
 
 use basin_protocol::machine::Label;
-use basin_reading::{Epoch, Outcome, Page, ReachId, Schedule, Signature, SignedPage};
+use basin_reading::{
+    Epoch, NodeKey, Outcome, Page, ReachId, Roster, Schedule, Settings, Signature, SignedPage,
+};
 use rand_chacha::ChaCha8Rng;
 use rand_core::{RngCore, SeedableRng};
 use rustix::fs::{CWD, Mode, mkfifoat};
@@ -41,7 +43,7 @@ fn d1_a_stalled_disk_holds_only_what_needs_it_and_clients_see_only_what_is_durab
     let pipe = dir.path().join("pin.rosters");
     mkfifoat(CWD, &pipe, Mode::RWXU).unwrap();
     let mut commits = commits(dir.path());
-    for write in [Write::Rosters(Vec::new()), put("lock-a"), reading(5)] {
+    for write in [Write::Rosters(Vec::new(), Vec::new()), put("lock-a"), reading(5)] {
         commits.write(write, Some(Duration::MAX / 4));
     }
     assert_eq!(commits.hold("bid", || Needs::Nothing), Some("bid"));
@@ -126,7 +128,7 @@ fn a_stalled_disk_holds_up_no_thread_however_much_waits_for_it() {
     let pipe = dir.path().join("pin.rosters");
     mkfifoat(CWD, &pipe, Mode::RWXU).unwrap();
     let (mut commits, (done, ended)) = (commits(dir.path()), mpsc::channel());
-    commits.write(Write::Rosters(Vec::new()), Some(Duration::ZERO));
+    commits.write(Write::Rosters(Vec::new(), Vec::new()), Some(Duration::ZERO));
     commits.begin_if_due().unwrap();
     (0..MAX_BATCH_ENTRIES).for_each(|_| commits.write(put("lock-a"), None));
     std::thread::spawn(move || {
@@ -228,4 +230,24 @@ fn hung_work_holds_up_no_other_and_leaves_only_the_lasting_threads_behind() {
         assert!(Instant::now() < patience, "the threads stay");
         thread::sleep(Duration::from_millis(10));
     }
+}
+
+#[test]
+fn o11_a_reading_that_shares_a_commit_with_its_roster_is_never_served_without_its_datum() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut roster = Roster {
+        reach: ReachId(1),
+        schedule: Schedule { period_ms: 5000, phase_ms: 0 },
+        generation: 0,
+        previous: [0; 32],
+        from_epoch: 0,
+        settings: Settings { delta_ms: 150, tolerance_mm: None, authority: NodeKey([9; 32]) },
+        stations: Vec::new(),
+        witnesses: Vec::new(),
+        annex: Default::default(),
+    };
+    roster.annex.datum = "ODN".to_owned().try_into().ok();
+    let mut disk = open(dir.path()).0;
+    disk.commit(&[Write::Rosters(Vec::new(), vec![(roster.into(), None)]), reading(5)]).unwrap();
+    assert_eq!(disk.archive.latest().unwrap().datum.unwrap().as_str(), "ODN");
 }
