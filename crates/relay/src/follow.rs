@@ -227,6 +227,9 @@ async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Resul
             // The source's clock can make the first seem so, and the relay's the second.
             has_backed_up = opened_ms - shown_ms > patience.as_millis() as u64
                 && outcome.epoch < reach.current_epoch().saturating_sub(1);
+            if outcome.signed_reading().is_some() {
+                reports::await_bracket(&reach.archive, outcome.epoch).await;
+            }
         }
         let has_shown_more = || lock(&reach.told).founded.insert(source.to_owned());
         (event.kind == "key").then(has_shown_more);

@@ -25,6 +25,8 @@ use crate::reach::{Reach, lock};
 
 /// A stream's reports count only so near the present, which bounds the memory that they take.
 const LIVE_EPOCHS: u64 = 4;
+/// Less than the time after a deadline at which streams give up on an epoch.
+const BRACKET_WAIT: Duration = Duration::from_millis(500);
 const SAVE_EVERY: Duration = Duration::from_secs(1);
 
 /// Why a source's reports must be asked for again.
@@ -53,6 +55,25 @@ pub async fn next_event(
         }
     };
     events.next(Duration::from_millis(reach.archive.schedule().period_ms), patience, &take).await
+}
+
+/// Holds a new reading back for a moment, until the reports that give it a bound have come. A witness that is
+/// joining or has left hears of readings and gets no reports, so its stream can overtake those of the others.
+/// A relay that had too few for the last epoch expects none, and does not wait.
+pub async fn await_bracket(archive: &Archive, epoch: Epoch) {
+    let has_bracket = |it| archive.has_reports_in_memory(it) && archive.bracket(it).is_some();
+    let is_new = archive.store().newest_signed().is_some_and(|(newest, _)| newest < epoch);
+    if !is_new || has_bracket(epoch) || !has_bracket(epoch - 1) {
+        return;
+    }
+    let mut arrivals = archive.report_arrivals();
+    let comes = async {
+        while !has_bracket(epoch) {
+            arrivals.changed().await.ok();
+        }
+    };
+    let quarter = Duration::from_millis(archive.schedule().period_ms / 4);
+    tokio::time::timeout(quarter.min(BRACKET_WAIT), comes).await.ok();
 }
 
 async fn take_live(reach: &Arc<Reach>, epoch: Epoch, events: &[ReportEventJson]) {

@@ -11,7 +11,7 @@ use basin_api::wire::{
     VoucherJson,
 };
 use basin_archive::{Archive, Finding};
-use basin_reading::{Epoch, SignedReport, SignedVoucher};
+use basin_reading::{Epoch, Outcome, SignedReport, SignedVoucher};
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 
@@ -32,20 +32,35 @@ fn keep_provable(reports: &mut Vec<SignedReport>, voucher: Option<&SignedVoucher
     }
 }
 
+/// Whether the epoch has no voucher, or its own is still to come and the last leaves out some of its reports.
+/// After a rebuild that can be most of them. Only stations that have signed a reading can sign a voucher.
+fn awaits_a_voucher(archive: &Archive, epoch: Epoch) -> bool {
+    let Some(voucher) = archive.voucher_at(epoch) else { return true };
+    let mut reports = archive.reports(epoch);
+    let held = reports.len();
+    keep_provable(&mut reports, Some(&voucher));
+    reports.len() < held
+        && archive.outcome(epoch).and_then(Outcome::level_mm).is_some()
+        && archive.voucher().is_some_and(|newest| newest == voucher)
+        && archive.roster_at(epoch).is_some_and(|it| it.from_epoch > voucher.voucher.from_epoch)
+}
+
 /// A relay that has caught up has asked its witnesses, so a voucher that it lacks may not exist.
 async fn await_voucher(
     archive: &Archive,
     epoch: Epoch,
 ) -> Result<Option<Arc<SignedVoucher>>, Refusal> {
     let comes = async {
-        while archive.voucher_at(epoch).is_none() {
+        while awaits_a_voucher(archive, epoch) {
             sleep(VOUCHER_PATIENCE / 20).await;
         }
     };
-    if timeout(VOUCHER_PATIENCE, comes).await.is_err() {
+    timeout(VOUCHER_PATIENCE, comes).await.ok();
+    let voucher = archive.voucher_at(epoch);
+    if voucher.is_none() {
         require_current(archive)?;
     }
-    Ok(archive.voucher_at(epoch))
+    Ok(voucher)
 }
 
 pub async fn one(

@@ -264,3 +264,58 @@ fn known_issue_the_latest_reading_of_a_stopped_reach_needs_no_disk() {
     std::thread::spawn(move || answer.send(archive.latest().is_some()));
     answered.recv_timeout(Duration::from_secs(5)).expect("it waits for the disk");
 }
+
+/// As from a witness that is joining or has left, which hears of readings and gets no reports.
+#[tokio::test]
+async fn a_reading_that_overtakes_its_reports_from_another_witness_waits_for_them() {
+    let mut rig = Rig::new(Group::unhurried(), 1);
+    rig.start(0..2);
+    let (relay, epoch) = (rig.relay(), rig.group.now());
+    let [outsider, seated] = [0, 1].map(|it| &rig.witnesses[it]);
+    seated.archive.publish_reports(epoch - 1, &doubtful(&rig, epoch - 1));
+    let last = rig.group.reading_of(epoch - 1, 1450);
+    [outsider, seated].iter().for_each(|it| it.record(&[last]));
+    relay.until_holding(last).await;
+    until_holding(&relay, epoch - 1, 27).await;
+    eventually("both are heard", async || relay.metric("basin_relay_witnesses_heard") == 2).await;
+    eventually("it has caught up", async || relay.archive.status().caught_up).await;
+    let mut stream = client().stream(&relay.http, "/v1/reaches/r07/stream", None).await.unwrap();
+
+    let reports = doubtful(&rig, epoch);
+    outsider.record(&[rig.group.reading_of(epoch, 1450)]);
+    tokio::time::sleep(Duration::from_millis(50)).await;
+    seated.archive.publish_reports(epoch, &reports);
+    let event: OutcomeJson = stream.next(PATIENCE).await.unwrap().json().unwrap();
+    assert_eq!((event.epoch, event.bound_mm), (epoch, Some(450)));
+
+    let alone = rig.group.reading_of(epoch + 1, 1450);
+    outsider.record(&[alone]);
+    relay.until_holding(alone).await;
+}
+
+/// As in a rebuild, where the last voucher names too few of the stations to prove a bound.
+#[tokio::test]
+async fn a_question_for_newcomers_reports_waits_for_their_voucher() {
+    let mut rig = Rig::new(Group::unhurried(), 9);
+    let (epoch, leaver) = (rig.group.now() - 1, rig.rosters.charter().stations[0].clone());
+    let incoming = Member { name: "new".into(), key: identity(77).key(), ..Member::clone(&leaver) };
+    rig.amend(epoch, Change::SwapStation { outgoing: leaver.key, incoming });
+    rig.start(0..1);
+    let witness = &rig.witnesses[0];
+    let all = [2..=15, 77..=77].map(|stations| reports(&rig, epoch, stations, 1000)).concat();
+    witness.archive.publish_reports(epoch, &all);
+    witness.record(&[rig.group.reading_of(epoch, 1000)]);
+    witness.archive.publish_voucher(rig.group.vouch_for(rig.rosters.charter()));
+    let relay = rig.relay();
+    until_holding(&relay, epoch, 15).await;
+    relay.until_holding(rig.group.reading_of(epoch, 1000)).await;
+    eventually("the old voucher arrives", async || relay.archive.voucher().is_some()).await;
+
+    let signed = rig.group.vouch_for(rig.rosters.newest());
+    let vouch = async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        relay.archive.publish_voucher(signed);
+    };
+    let (json, ()) = tokio::join!(served(&relay, epoch), vouch);
+    assert_eq!(json.map(|it| (it.reports.len(), it.outcome.bound_mm)), Some((15, Some(0))));
+}
