@@ -1,10 +1,11 @@
 //! Whether each reach's residents have a source. No witness knows that, so the relays are asked.
 //!
 //! Each relay gets two requests, however many reaches it serves, and all are asked at once. So relays
-//! that hang add [`PATIENCE`] at most.
+//! that hang add [`PATIENCE`] at most. Only one that says that it cannot warn is asked again.
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::Result;
 use basin_api::client::Client;
@@ -17,8 +18,21 @@ use super::view::ReachView;
 use crate::shared::relays::{PATIENCE, Relay};
 use crate::shared::show;
 
+const WAKING: Duration = Duration::from_millis(500);
+
 impl Relay {
+    /// A relay that wakes from a long pause answers the questions that have waited before it judges the
+    /// readings, and so says for a moment that its alerts have stopped. Its second answer counts.
     async fn ask(&self, client: &Client) -> Option<Answer> {
+        let answer = self.ask_once(client).await?;
+        if answer.health.code != Code::CannotWarn {
+            return Some(answer);
+        }
+        tokio::time::sleep(WAKING).await;
+        self.ask_once(client).await.or(Some(answer))
+    }
+
+    async fn ask_once(&self, client: &Client) -> Option<Answer> {
         let (health, listed) = tokio::join!(
             client.get(&self.address, "/healthz"),
             client.get_json::<Vec<Listed>>(&self.address, "/v1/reaches")
@@ -124,5 +138,40 @@ impl Relays {
         let cannot_warn = |it: &Answer| it.health.code == Code::CannotWarn;
         let unable = self.0.iter().filter(move |(_, it)| it.as_ref().is_some_and(cannot_warn));
         unable.map(|(it, _)| format!("the relay at {}", it.address))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use axum::routing::get;
+    use axum::{Json, Router};
+    use serde_json::json;
+
+    use super::*;
+
+    /// Whether the check fails for a relay whose first few answers say that it cannot warn.
+    async fn fails_after(refusals: usize) -> bool {
+        let asked = Arc::new(AtomicUsize::new(0));
+        let health = async move || match asked.fetch_add(1, Ordering::Relaxed) < refusals {
+            true => Json(json!({"error": "its flood alerts have stopped", "code": "cannot_warn"})),
+            false => Json(json!({"status": "ok"})),
+        };
+        let router = Router::new().route("/healthz", get(health));
+        let router = router.route("/v1/reaches", get(async || Json(json!([]))));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        tokio::spawn(async { axum::serve(listener, router).await });
+        let relay = Relay { name: "relay1".into(), address, reaches: None };
+        let answer = relay.ask(&Client::new(10 * PATIENCE)).await;
+        Relays(vec![(relay, answer)]).unable_to_warn().next().is_some()
+    }
+
+    #[tokio::test]
+    async fn a_relay_that_wakes_from_a_pause_fails_no_check_but_one_that_cannot_warn_does() {
+        assert!(!fails_after(1).await);
+        assert!(fails_after(usize::MAX).await);
     }
 }
