@@ -105,8 +105,8 @@ impl Args {
             Vec::from_iter(confirmed.values().filter(|it| reach_of(&it.name) == Some(reach)));
         ensure!(
             founders.len() == usize::from(stations),
-            "{} stations of {reach} are confirmed, not {stations}. A reach's size never changes: see \
-             `basin waiting`, or give --stations",
+            "{} stations of {reach} are confirmed, not {stations}: see `basin waiting`, or give \
+             --stations",
             founders.len()
         );
         for Member { name, key, .. } in &founders {
