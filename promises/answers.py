@@ -5,7 +5,7 @@ import math
 import re
 from urllib.parse import parse_qsl, urlsplit
 
-from brackets import judge_alert
+from brackets import judge_alert, parameters, unsigned
 from conditions import ABSENT, GRACE_EPOCHS, witness_quorum
 from evidence import judge_bound, judge_history, judge_reports
 from record import is_genuine, outcomes_in, page_text, reading_text, verifies
@@ -68,22 +68,26 @@ class Answers:
         if url.path.startswith("/v1/"):
             self.judge_caching(answer, url)
         if url.path.startswith("/alerts/") and status == 200:
-            identifier = re.search("<identifier>([^<]*)", body)[1]
-            self.check(97, self.alerts.setdefault(identifier, body) == body, "two messages share an identifier", evidence)
+            self.judge_copy(answer)
             judge_alert(self, body, evidence)
         if url.path == "/healthz":
             return self.judge_health(answer)
+        if url.path == "/v1/latest":
+            return self.judge_all_latest(answer)
         if url.path == "/v1/reaches":
             for it in body:
                 first = self.reaches[it["reach"]]
                 self.check(6, it["public_key"] == first["public_key"], "the key changed", evidence)
-                self.check(25, it == first, "servers disagree about a reach", evidence)
+                is_same = it | {"closed_from": None} == first | {"closed_from": None}  # P127 judges that.
+                self.check(25, is_same, "servers disagree about a reach", evidence)
             for reach in self.nodes[answer["node"]].reaches:
                 self.judge_owed(answer, reach, 25, any(it["reach"] == reach for it in body))
             return
         reach, rest = (re.findall(r"^/v1/reaches/(r\d+)/(.*)", url.path) or [(None, None)])[0]
         if reach not in self.reaches:
             return
+        if status == 404 and self.nodes[answer["node"]].t > self.world.tick(reach, self.world.closed_from[reach]):
+            return  # A witness that joins after a closing never serves that reach.
         for it in outcomes_in(body):
             self.judge_outcome(answer["node"], reach, it, evidence, answer["t"])
         if rest == "key.pem" or rest == "roster" and status != 503:
@@ -107,6 +111,15 @@ class Answers:
             self.judge_range(answer, reach, {name: int(it) for name, it in parse_qsl(url.query)})
         elif rest.startswith("pages") and status == 200:
             self.judge_pages(answer, reach, body if isinstance(body, list) else [body])
+
+    def judge_copy(self, answer):
+        """The documents let two copies of an alert carry different signatures of one reading, each valid."""
+        body = answer["body"]
+        first = self.alerts.setdefault(re.search("<identifier>([^<]*)", body)[1], body)
+        is_resigned = unsigned(first) == unsigned(body) and all(
+            is_genuine(self.reaches["r01"]["public_key"], parameters(it) | {"status": "signed"}) for it in (first, body))
+        self.check(97, first == body, "two messages share an identifier", self.describe(answer),
+                   "they differ only in which valid signature they carry" if is_resigned and first != body else None)
 
     def judge_owed(self, answer, reach, promise, is_given):
         """What a server that is in must give, once the reach has signed."""
@@ -150,6 +163,9 @@ class Answers:
         self.check(22, (is_formed or may_not_know and said == "503") and body.get("epoch", epoch) == epoch,
                    "an outcome is ill-formed", self.describe(answer))
         said = "unknown" if said == "503" else said
+        if epoch >= world.closed_from[reach]:
+            is_denied = status == 404 or said == "unknown" and (may_not_know or not self.can_confirm(answer, reach))
+            return self.check(127, is_denied, "an epoch after the closing was not a 404", self.describe(answer))
         has_ended = answer["sent"] > world.tick(reach, epoch + 1) + 5
         is_early = answer["t"] < world.tick(reach, epoch + 1) - 5 and not any(
             self.world.settled_at.get((reach, it), math.inf) < answer["t"] + 500 for it in (epoch + 1, epoch + 2))
@@ -165,7 +181,8 @@ class Answers:
     def judge_range(self, answer, reach, asked):
         world, epochs = self.world, [it["epoch"] for it in outcomes_in(answer["body"])]
         first = max(asked["from"], self.reaches[reach]["first_epoch"])
-        least = min(asked["to"], world.epoch_at(reach, answer["sent"] - 5) - 1, first + 999)
+        least = min(asked["to"], world.epoch_at(reach, answer["sent"] - 5) - 1, first + 999, world.closed_from[reach] - 1)
+        least = max(least, first - 1)
         is_whole = epochs == list(range(first, first + len(epochs))) and least < first + len(epochs) <= max(asked["to"] + 1, first)
         self.check(23, answer["status"] == 200 and is_whole, "a range has the wrong epochs", self.describe(answer))
         for it in outcomes_in(answer["body"]):
@@ -187,12 +204,14 @@ class Answers:
         if served and not any(served[-1] < it < answer["t"] for it in world.disks[name]):
             if world.was(name, ("dead",), served[-1], sent):
                 alone = role == "relay" and not world.standing(reach, asked_in).witnesses_up
-                self.check(31 if alone else 13, said in ("signed", "missed"), "a crash made a server forget", evidence)
+                for promise in [31 if alone else 13] + [135] * (role != "station" and bool(self.lines["crowd"])):
+                    self.check(promise, said in ("signed", "missed"), "a crash made a server forget", evidence)
         if sent > world.tick(reach, epoch + 1) + 5000 and world.quiet_for(sent) > HEALED_MS:
-            if (is_fit or is_idle and role == "station") and epoch >= self.reaches[reach]["first_epoch"]:
+            if (is_fit or is_idle and role == "station") and self.reaches[reach]["first_epoch"] <= epoch < world.closed_from[reach]:
                 is_settled = said in ("signed", "missed") or said == "unknown" and (reach, epoch) in self.undecided
-                self.check(16, is_settled, "no outcome 30 s after the last fault" + " at a leaver" * has_left, evidence,
-                           world.excuse_signing(reach, epoch))
+                for promise in (16, 130) if world.was_overloaded(reach, epoch) else (16,):
+                    self.check(promise, is_settled, "no outcome 30 s after the last fault" + " at a leaver" * has_left, evidence,
+                               world.excuse_signing(reach, epoch))
         if not saved or saved.t > sent:
             return
         started = world.started_at(name, sent)
@@ -232,6 +251,22 @@ class Answers:
                        self.describe(answer, f"though it had given {before} itself"), self.world.excuse_final(reach, before))
         elif given:
             self.check(4, given >= before, "`latest` went back", self.describe(answer, f"after {before}"))
+
+    def judge_all_latest(self, answer):
+        """The list may trail by a second."""
+        name, evidence = answer["node"], self.describe(answer)
+        listed = {it["reach"]: it["latest"] for it in answer["body"]} if answer["status"] == 200 else {}
+        for reach in self.reaches:
+            if it := listed.get(reach):
+                self.check(134, it["status"] == "signed", "a latest level is no reading", evidence)
+                self.judge_outcome(name, reach, it, evidence, answer["t"])
+            since = answer["sent"] - DUE_MS
+            due = self.newest_due(reach, since)
+            if due > 0 and self.is_fit(name, reach, since, answer["t"]) and not self.world.is_starting(name, reach, since):
+                self.check(134, (it or {}).get("epoch", 0) >= due, "the list of latest levels trails",
+                           self.describe(answer, f"with {brief(it)} for {reach}, though {due} was due"),
+                           self.world.excuse_live(reach, self.world.epoch_at(reach, since))
+                           or self.world.excuse_live(reach, self.world.epoch_at(reach, answer["sent"])))
 
     def excuse_hoarded(self, reach, epoch):
         """A reading that was signed past the bounds may be with the liars alone."""
@@ -329,10 +364,10 @@ class Answers:
         world = self.world
         span = world.tick(reach, epochs[0]), world.tick(reach, epochs[-1] + 1)
         excuse = next(filter(None, (world.excuse_live(reach, it) for it in epochs)), None)
-        honest = world.standing(reach, epochs[-1]).honest
+        honest, quorum = world.standing(reach, epochs[-1]).honest, world.standing(reach, epochs[-1]).quorum
         steady = [name for name in honest if self.is_fit(name, reach, span[0], span[1] + 3 * self.period)]
-        if len(steady) >= world.quorum and all((reach, it) in self.published for it in epochs):
-            self.check(85, page["opinions"] >= world.quorum, "the scorecard was blocked",
+        if len(steady) >= quorum and all((reach, it) in self.published for it in epochs):
+            self.check(85, page["opinions"] >= quorum, "the scorecard was blocked",
                        f"{reach} page {epochs[0]}: {page['opinions']} opinions, of {len(steady)} honest and in", excuse)
         faults = {it["node"]: it["verdict"] for it in self.lines["gauge"] if it["t"] < span[1]}
         is_first = epochs[0] == self.reaches[reach]["first_epoch"]
@@ -343,7 +378,7 @@ class Answers:
                 self.check(55, grade["verdict"] == faults[name] or may_wait, f"a gauge that is {faults[name]} was not called so",
                            evidence, excuse)
                 continue
-            if self.nodes[name].liar or page["opinions"] < world.quorum:
+            if self.nodes[name].liar or page["opinions"] < quorum:
                 continue
             if world.was_all_along(name, ABSENT, span[0] + 10 * self.period, span[1]) and self.nodes[name].t < span[0]:
                 self.check(55, grade["verdict"] == "silent", "a dead station was not flagged", evidence, excuse)

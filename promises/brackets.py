@@ -52,9 +52,11 @@ def judge_gate(
     has_run = since > judge.lines["dam-start"][-1]["t"]
     if not is_served or not has_run or world.was("dam", (*ABSENT, "clock"), since, shown["t"]):
         return
+    if now >= world.closed_from[reach]:
+        return
     standings = [world.standing(reach, it) for it in epochs]
     can_report = all(
-        len(it.honest) - it.out > world.most_faulty and it.witnesses_up > len(it.witnesses) // 2
+        len(it.honest) - it.out > it.most_faulty and it.witnesses_up > len(it.witnesses) // 2
         for it in standings
     )
     if can_report and quality != CONFLICT:
@@ -68,8 +70,16 @@ def judge_gate(
         judge.check(114, quality != BRACKETED, "a healthy reach is bracketed", evidence)
 
 
+def parameters(alert: str) -> dict[str, str]:
+    return dict(re.findall(r"basin:(\w+)</valueName><value>([^<]*)", alert))
+
+
+def unsigned(alert: str) -> str:
+    return re.sub(r"(basin:signature</valueName><value>)[^<]*", r"\1", alert)
+
+
 def judge_alert(judge: Judge, alert: str, evidence: Callable[[], str]) -> None:
-    said = dict(re.findall(r"basin:(\w+)</valueName><value>([^<]*)", alert))
+    said = parameters(alert)
     if "low_mm" not in said:
         return
     reach, (epoch, low, high) = (

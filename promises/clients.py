@@ -12,7 +12,7 @@ from record import events_in, is_genuine, now, outcomes_in, parse
 TIMEOUT_S = 7  # Longer than the longest period, for a server may wait for an epoch to end.
 BROKEN = (OSError, asyncio.IncompleteReadError, asyncio.TimeoutError, ValueError, IndexError)
 BAD_PATHS = [
-    "/v1/reaches/r99/latest", "/v1/reaches/{}/epochs/x", "/v1/reaches/{}/epochs/-1", "/v1/nothing",
+    "/v1/reaches/r999/latest", "/v1/reaches/{}/epochs/x", "/v1/reaches/{}/epochs/-1", "/v1/nothing",
     "/v1/reaches/{}/epochs/18446744073709551616", "/v1/reaches/{}/epochs?from=9&to=3",
     "/v1/reaches/{}/epochs?from=1", "/v1/reaches/{}/pages?from=a&to=b", "/v1/reaches/%ff/roster",
     "/v1/reaches/{}/epochs/x/reports", "/v1/reaches/{}/history.csv?from=yesterday&to=today",
@@ -250,6 +250,18 @@ class Clients:
             if "dead" not in relay.faults and self.asking[relay.name] < 6 and reach in self.reaches:
                 self.rig.spawn(self.get(relay, f"/v1/reaches/{reach}/{path}"))
 
+    async def study(self):
+        """A hydrologist, who asks the relays for each step's crest, and for all the latest levels."""
+        random = self.rig.random_for("hydrologist")
+        while True:
+            await asyncio.sleep(random.expovariate(2 / self.rig.period_s))
+            relay, reach = random.choice(self.rig.relays()), random.choice(self.rig.reaches)
+            since, until = (rfc_3339(now() - self.rig.period_ms * random.uniform(*it), 0) for it in ((10, 120), (-1, 10)))
+            pick = random.choice(["first", "max", "max", "max&unknown=yes"])
+            path = f"/v1/reaches/{reach}/history.csv?from={since}&to={until}&step={random.choice([7, 20, 60])}&pick={pick}"
+            if "dead" not in relay.faults and self.asking[relay.name] < 6 and reach in self.reaches:
+                self.rig.spawn(self.get(relay, random.choice([path, "/v1/latest"])))
+
     async def watch_fleet(self):
         while True:
             await asyncio.sleep(self.random.uniform(1, 2) * self.rig.period_s)
@@ -319,5 +331,5 @@ class Clients:
         for node in self.rig.nodes.values():
             self.watch(node)
         for task in (self.poll(per_s), self.hop(), self.hop(), self.hop(), self.keep_up(), self.count_attacks(),
-                     self.inquire(), self.time_self()):
+                     self.inquire(), self.study(), self.time_self()):
             self.rig.spawn(task)

@@ -14,6 +14,10 @@ FIREWALL_MS = 200  # A cut is recorded before it takes hold.
 ABSENT = ("dead", "paused", "cut")
 
 
+def most_faulty(stations):
+    return (stations - 1) // 2
+
+
 def witness_quorum(count):
     return count - (count - 1) // 3 if count >= 4 else count // 2 + 1
 
@@ -29,18 +33,17 @@ class Conditions:
             by_kind[line["kind"]].append(line)
         self.basin = SimpleNamespace(**by_kind["basin"][0])
         self.period, self.end = self.basin.period_ms, by_kind["end"][0]["t"]
-        self.most_faulty = (self.basin.stations - 1) // 2
-        self.quorum = self.basin.stations - self.most_faulty
         self.nodes = {it["name"]: SimpleNamespace(**it) for it in by_kind["node"]}
         self.disks, self.spells = collections.defaultdict(list), collections.defaultdict(list)
         for it in by_kind["disk"]:
             self.disks[it["node"]].append(it["t"])
         for node in self.nodes.values():
-            self.spells[node.name].append(SimpleNamespace(what="dead", start=0, end=node.t, is_partial=False))
+            self.spells[node.name].append(SimpleNamespace(what="dead", start=0, end=node.t, is_partial=False, reach=None))
         standing = {}
         for it in by_kind["fault"]:
             if it["on"]:
-                spell = SimpleNamespace(what=it["what"], start=it["t"], end=math.inf, is_partial="is_partial" in it)
+                spell = SimpleNamespace(what=it["what"], start=it["t"], end=math.inf, is_partial="is_partial" in it,
+                                        reach=it.get("reach"))
                 self.spells[it["node"]].append(standing.setdefault((it["node"], it["what"]), spell))
             else:
                 standing.pop((it["node"], it["what"])).end = it["t"]
@@ -50,6 +53,8 @@ class Conditions:
             if it["path"].endswith("/roster") and it["status"] == 200 and not self.nodes[it["node"]].liar:
                 self.rosters[it["body"]["reach"]].setdefault(it["body"]["generation"], it["body"])
         self.swaps = {it["newcomer"]: it for it in by_kind["swap"]}
+        self.added = {name for it in by_kind["resize"] for name in it["added"]}
+        self.closed_from = collections.defaultdict(lambda: math.inf)  # The judge fills it in.
         self.settled_at = {}  # The judge fills in when each epoch was first seen to be final.
 
     def tick(self, reach, epoch):
@@ -84,7 +89,7 @@ class Conditions:
     def is_out(self, name, reach, epoch):
         """In any part of this epoch, or of the two before."""
         since, until = self.tick(reach, epoch - GRACE_EPOCHS), self.tick(reach, epoch + 1)
-        return any(it.start < until and it.end > since for it in self.spells[name])
+        return any(it.start < until and it.end > since and it.reach in (None, reach) for it in self.spells[name])
 
     def was(self, name, faults, since, until):
         """At any moment."""
@@ -94,15 +99,26 @@ class Conditions:
         return any(it.what in faults and it.start + FIREWALL_MS * (it.what == "cut") <= since and it.end >= until
                    and not (wholly and it.is_partial) for it in self.spells[name])
 
+    def was_overloaded(self, reach, epoch):
+        return any(self.was(it, (f"parking {reach}", "starved"), self.tick(reach, epoch), self.tick(reach, epoch + 1))
+                   for it in self.standing(reach, epoch).witnesses)
+
     def is_seat_out(self, name, reach, epoch):
         """A swap excuses nothing, but a newcomer is no better than its leaver until it has a share."""
         swap = self.swaps.get(name)
-        if not swap:
+        if not swap and name not in self.added:
             return self.is_out(name, reach, epoch)
         since, until = self.tick(reach, epoch - GRACE_EPOCHS), self.tick(reach, epoch + 1)
-        is_swapping = swap["status"] != 0 or since < swap["t"]
+        is_swapping = bool(swap) and (swap["status"] != 0 or since < swap["t"])
         return (any(0 < it.start < until and it.end > since for it in self.spells[name])
                 or is_swapping and self.is_out(swap["leaver"], reach, epoch))
+
+    def old_size_holds(self, reach, epoch):
+        """Until a resize's command returns, the old stations may be those that sign, and their limit binds too."""
+        olds = [self.members(reach, self.epoch_at(reach, it["sent"]))[0] for it in self.lines["resize"]
+                if it["reach"] == reach and it["sent"] < self.tick(reach, epoch) < it["t"]]
+        return all(sum(bool(self.nodes[it].liar) or self.is_seat_out(it, reach, epoch) for it in old) <= most_faulty(len(old))
+                   for old in olds)
 
     @functools.cache
     def standing(self, reach, epoch):
@@ -111,7 +127,9 @@ class Conditions:
         span = self.tick(reach, epoch), self.tick(reach, epoch + 1)
         it = SimpleNamespace(liars=len(stations) - len(honest), honest=honest, witnesses=witnesses)
         it.out = sum(self.is_seat_out(name, reach, epoch) for name in honest)
-        it.is_within = it.liars + it.out <= self.most_faulty
+        it.most_faulty = most_faulty(len(stations))
+        it.quorum = len(stations) - it.most_faulty
+        it.is_within = it.liars + it.out <= it.most_faulty and self.old_size_holds(reach, epoch)
         it.honest_reached = sum(not self.was_all_along(name, ABSENT, *span) for name in honest)
         it.reached = sum(not self.was_all_along(name, ABSENT, *span, wholly=True) for name in stations)
         it.witnesses_up = sum(not self.nodes[name].liar and not self.is_out(name, reach, epoch) for name in witnesses)
@@ -139,10 +157,10 @@ class Conditions:
         it = self.standing(reach, epoch)
         if it.is_within and it.witnesses_up > (len(it.witnesses) - 1) // 3:
             return None
-        if it.is_within and len(it.lying_witnesses) > 1 and it.liars > (self.quorum - 1) // 2:
+        if it.is_within and len(it.lying_witnesses) > 1 and it.liars > (it.quorum - 1) // 2:
             return "witnesses lie, and too few honest ones are up"
         is_outnumbered = it.liars < len(it.honest) - it.out
-        return None if is_outnumbered or it.liars <= (self.quorum - 1) // 2 else "too many lying or out"
+        return None if is_outnumbered or it.liars <= (it.quorum - 1) // 2 else "too many lying or out"
 
     def excuse_final(self, reach, epoch):
         return None if epoch < self.first_doubt(reach) else "too many witnesses faulty"

@@ -3,6 +3,7 @@
 import base64
 import csv
 import re
+from collections.abc import Callable
 from datetime import datetime
 from typing import Any
 from urllib.parse import parse_qsl, urlsplit
@@ -81,7 +82,8 @@ def judge_reports(judge: Judge, answer: dict, reach: str, epoch: int) -> None:
     )
     is_whole = is_vouched and voucher["from_epoch"] <= epoch and is_of_reading
     judge.check(100, is_whole, "reports come with a wrong reading or voucher", evidence)
-    bound = None if level is None else bound_of(level, list(levels.values()), world.most_faulty)
+    most_faulty = world.standing(reach, epoch).most_faulty
+    bound = None if level is None else bound_of(level, list(levels.values()), most_faulty)
     is_exact = len(levels) == len(body["reports"]) and body.get("bound_mm") == bound
     judge.check(100, is_exact, "the bound is not that of the reports", evidence)
     for it in body["reports"]:
@@ -141,7 +143,8 @@ def judge_history(judge: Judge, answer: dict, reach: str) -> None:
         round(datetime.fromisoformat(asked[it]).timestamp() * 1000) for it in ("from", "to")
     )
     first = max(world.epoch_at(reach, since - 1) + 1, judge.reaches[reach]["first_epoch"])
-    span, epochs = range(first, world.epoch_at(reach, until) + 1), [it["epoch"] for it in rows]
+    span = range(first, min(world.epoch_at(reach, until) + 1, world.closed_from[reach]))
+    epochs = [it["epoch"] for it in rows]
     ended = [it for it in span if world.tick(reach, it + 1) < answer["sent"] - 5]
     if "step" not in asked:
         is_whole = epochs == list(span[: len(epochs)]) and len(epochs) >= len(ended)
@@ -150,6 +153,14 @@ def judge_history(judge: Judge, answer: dict, reach: str) -> None:
 
     def step_of(epoch: int) -> int:
         return world.tick(reach, epoch) // (1000 * int(asked["step"]))
+
+    for row in rows if "pick" in asked else []:
+        start_s = datetime.fromisoformat(row.get("step_start", "1970-01-01T00:00:00Z")).timestamp()
+        is_start = start_s == step_of(row["epoch"]) * int(asked["step"])
+        judge.check(133, is_start, "a row has the wrong step_start", evidence)
+    if asked.get("pick") == "max":
+        judge_crests(judge, answer, reach, rows, span, step_of)
+        return
 
     # If asked, a step may have one `unknown` row, before its reading. Whether the server may lack
     # that epoch has been judged above.
@@ -169,3 +180,39 @@ def judge_history(judge: Judge, answer: dict, reach: str) -> None:
     are_signed = all(is_genuine(judge.reaches[reach]["public_key"], it) for it in rows)
     is_right = is_placed and are_signed and epochs == sorted(firsts.values())
     judge.check(101, is_right, "a step does not have just its first reading", evidence)
+
+
+def judge_crests(
+    judge: Judge,
+    answer: dict,
+    reach: str,
+    rows: list[dict],
+    span: range,
+    step_of: Callable[[int], int],
+) -> None:
+    """An answer to `pick=max`. Each reading that was saved by then counts, whoever held it."""
+    world = judge.world
+
+    def place_of(epoch: int) -> tuple[int, bool]:
+        return step_of(epoch), bool(world.scale(reach, epoch))
+
+    crests = {place_of(it["epoch"]): it for it in rows if it["status"] == "signed"}
+    doubted = {step_of(it["epoch"]) for it in rows if it["status"] == "unknown"}
+    is_formed = len(crests) + len(doubted) == len(rows) and all(it["epoch"] in span for it in rows)
+    is_formed = is_formed and (not doubted or "unknown=yes" in answer["path"])
+    judge.check(133, is_formed, "the crests have a row too many", judge.describe(answer))
+    for epoch in span:
+        saved = judge.saved.get((reach, epoch))
+        if not saved or max(saved.t, world.tick(reach, epoch + 1) + 5) > answer["sent"]:
+            continue
+        level, crest = saved.outcome["level_mm"], crests.get(place_of(epoch))
+        is_covered = crest and (crest["level_mm"], -crest["epoch"]) >= (level, -epoch)
+        judge.check(
+            133,
+            is_covered or step_of(epoch) in doubted,
+            "a step's crest is lost",
+            judge.describe(answer, f"without {level} mm of epoch {epoch}"),
+            "a page lists the epoch as undecided"
+            if (reach, epoch) in judge.undecided
+            else world.excuse_unique(reach, epoch) or world.excuse_final(reach, epoch),
+        )

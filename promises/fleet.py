@@ -1,6 +1,6 @@
 """The part of the judge that holds `basin fleet` against the faults that were injected."""
 
-from conditions import ABSENT, witness_quorum
+from conditions import ABSENT, GRACE_EPOCHS, most_faulty, witness_quorum
 from evidence import Judge
 
 STATES = {"ok", "offline", "no-gauge", "late", "no-share", "flagged"}
@@ -14,7 +14,10 @@ def judge_fleet(judge: Judge, line: dict) -> None:
     shown = line["reaches"]
     margins = [it["margin"] for it in shown]
     evidence = f"at {judge.when(line['t'])}: status {line['status']}, margins {margins}"
-    is_whole = sorted(it["reach"] for it in shown) == sorted(judge.reaches)
+    names = [it["reach"] for it in shown]
+    ends = {it: judge.world.tick(it, judge.world.closed_from[it]) for it in judge.reaches}
+    is_whole = all(names.count(it) == 1 for it, end in ends.items() if line["t"] < end)
+    is_whole = is_whole and set(names) <= set(ends)
     judge.check(102, is_whole, "fleet leaves out a reach", f"{evidence}: {line['errors']}")
     # The contract does not weigh stations against witnesses, so only a reach that is worse in
     # one way and better in none must come first.
@@ -24,14 +27,15 @@ def judge_fleet(judge: Judge, line: dict) -> None:
         judge.check(102, not is_worse, "the worst reach is not first", evidence)
     is_safe = is_whole and all(
         it["signing"]
-        and it["margin"] >= min(SAFE_MARGIN, judge.world.most_faulty)
+        and it["margin"] >= min(SAFE_MARGIN, most_faulty(len(it["stations"])))
         and it["relays_up"]
         and it["witnesses_up"] > witness_quorum(len(it["witnesses"]))
         for it in shown
     )
     judge.check(103, (line["status"] == 0) == is_safe, "--check has the wrong status", evidence)
     for it in shown:
-        judge_reach(judge, line, it)
+        if line["t"] < ends[it["reach"]]:  # P128 judges a reach that has closed.
+            judge_reach(judge, line, it)
 
 
 def judge_reach(judge: Judge, line: dict, shown: dict) -> None:
@@ -40,11 +44,17 @@ def judge_reach(judge: Judge, line: dict, shown: dict) -> None:
     figures = {it: shown[it] for it in ("reach", "signing", "margin", "witnesses_up", "notes")}
     figures["relays_up"] = shown["relays_up"]
     evidence = f"at {judge.when(line['t'])}: {figures}"
-    is_formed = set(states) <= STATES and shown["margin"] == states.count("ok") - world.quorum
-    judge.check(102, is_formed, "the margin is not that of the states", evidence)
     span = line["sent"] - SHOWN_EPOCHS * judge.period, line["t"]
     epochs = range(world.epoch_at(reach, span[0]), world.epoch_at(reach, span[1]) + 1)
-    doubt = world.excuse_final(reach, epochs[-1])
+    quorum = len(states) - most_faulty(len(states))
+    is_formed = set(states) <= STATES and shown["margin"] == states.count("ok") - quorum
+    sizes = {len(world.members(reach, it)[0]) for it in [*epochs, epochs[-1] + GRACE_EPOCHS]}
+    is_formed = is_formed and len(states) in sizes
+    judge.check(102, is_formed, "the margin is not that of the states", evidence)
+    is_blank = shown.get("epoch") is None
+    is_resized = len({len(world.members(reach, it)[0]) for it in epochs[-3:]}) > 1
+    blank = "the reach has just been resized" if is_blank and is_resized else None
+    doubt = world.excuse_final(reach, epochs[-1]) or blank
     if shown["signing"]:
         has_signed = any((reach, it) in judge.saved for it in epochs)
         judge.check(103, has_signed, "a reach that has stopped is signing", evidence, doubt)
@@ -68,14 +78,19 @@ def judge_reach(judge: Judge, line: dict, shown: dict) -> None:
         judge.check(102, is_counted, "a sound witness is down", f"{evidence} {down}", doubt)
     for it in shown["stations"]:
         if it["name"] in judge.nodes and all(world.is_member(it["name"], reach, e) for e in epochs):
-            judge_station(judge, reach, it, span, can_see)
+            judge_station(judge, reach, it, span, can_see, blank)
 
 
 def judge_station(
-    judge: Judge, reach: str, shown: dict, span: tuple[float, float], can_see: bool
+    judge: Judge,
+    reach: str,
+    shown: dict,
+    span: tuple[float, float],
+    can_see: bool,
+    blank: str | None,
 ) -> None:
     world, name, state = judge.world, shown["name"], shown["state"]
-    excuse = world.excuse_signing(reach, world.epoch_at(reach, span[1]))
+    excuse = world.excuse_signing(reach, world.epoch_at(reach, span[1])) or blank
 
     def evidence() -> str:
         return f"at {judge.when(span[1])}: {name} is {state}: {shown['why']}"

@@ -3,6 +3,7 @@
 import asyncio
 import re
 from collections.abc import Callable
+from typing import Any
 
 from orders import check_seats, order
 from record import now
@@ -46,9 +47,9 @@ async def calibrate(rig: Rig) -> None:
     await rig.epochs(2)
 
 
-async def up_calibrated(rig: Rig, liars: dict[str, str]) -> None:
+async def up_calibrated(rig: Rig, liars: dict[str, str], **more: Any) -> None:
     gauges = {name: shown_by(name) for name in NAMES}
-    await rig.up(liars=liars, river=floods, gauges=gauges, before_the_dam=calibrate)
+    await rig.up(liars=liars, gauges=gauges, before_the_dam=calibrate, **{"river": floods} | more)
 
 
 @scenario

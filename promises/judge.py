@@ -14,11 +14,13 @@ from types import SimpleNamespace
 
 from answers import DUE_MS, HEALED_MS, PAGE_EPOCHS, Answers, brief
 from brackets import BRACKETED, GOOD, judge_gate
+from changes import judge_closings, judge_resizes, judge_turns
 from conditions import ABSENT, GRACE_EPOCHS, Conditions
 from fleet import judge_fleet
+from notices import judge_notices
 from record import is_genuine, outcomes_in, reading_text
 
-PROMISES = range(1, 124)
+PROMISES = range(1, 138)
 EXAMPLES = 3
 UNVERIFIED, NO_AGE = 4, 2**32 - 1
 QUESTION_MS = 250  # A dam's age may be too high by the time that its question took to reach the witnesses.
@@ -54,6 +56,8 @@ class Judge(Answers):
             if it["path"] == "/v1/reaches" and it["status"] == 200 and not self.nodes[it["node"]].liar:
                 for reach in it["body"]:
                     self.reaches.setdefault(reach["reach"], reach)
+                    if "closed_from" in reach:
+                        world.closed_from.setdefault(reach["reach"], reach["closed_from"])
             if it["path"].endswith("/roster") and it["status"] == 200 and not self.nodes[it["node"]].liar:
                 self.roster_given.setdefault((it["body"]["reach"], it["body"]["generation"]), it["t"])
         self.streams = {it["stream"]: SimpleNamespace(**it, events=[], closed=world.end) for it in self.lines["open"]}
@@ -77,7 +81,8 @@ class Judge(Answers):
 
     def epochs(self, reach):
         """Those that had ended well before the record did."""
-        return range(self.reaches[reach]["first_epoch"], self.world.epoch_at(reach, self.world.end - DUE_MS))
+        ended = self.world.epoch_at(reach, self.world.end - DUE_MS)
+        return range(self.reaches[reach]["first_epoch"], min(ended, self.world.closed_from[reach]))
 
     def gather(self):
         """Notes who first showed each reading and each `missed`. Liars' answers count if they verify."""
@@ -147,6 +152,8 @@ class Judge(Answers):
         self.judge_swaps()
         self.judge_dam()
         self.judge_exports()
+        for judge_part in (judge_resizes, judge_closings, judge_turns, judge_notices):
+            judge_part(self)
         for it in self.lines["fleet"]:
             judge_fleet(self, it)
         for it in self.lines["crests"]:
@@ -198,12 +205,13 @@ class Judge(Answers):
                 self.check(79, off == 0, "a reading is not of its tick's rows", evidence)
             if not standing.is_within or world.excuse_range(*place):
                 self.check(34, off <= world.basin.tolerance_mm, "a reading is beyond the tolerance", evidence)
-        if standing.honest_reached < world.quorum:
-            excuse = "liars made up the quorum" if standing.reached >= world.quorum else None
+        if standing.honest_reached < standing.quorum:
+            excuse = "liars made up the quorum" if standing.reached >= standing.quorum else None
             self.check(5, not readings, "signed though too few honest stations could be reached",
                        lambda: f"{label}, {standing.honest_reached} honest in reach: {shown()}", excuse)
-        if standing.reached < world.quorum:
-            self.check(9, not readings, "signed by fewer than a quorum", lambda: f"{label}: {shown()}")
+        if standing.reached < standing.quorum:
+            for promise in (9, 125) if self.lines["resize"] else (9,):
+                self.check(promise, not readings, "signed by fewer than a quorum", lambda: f"{label}: {shown()}")
         if readings or place in self.missed:
             denial = self.missed.get(place)
             for promise in (15, 11):
@@ -222,10 +230,14 @@ class Judge(Answers):
         is_on_time = bool(seen) and seen.t < tick + self.period
         fate = f"signed after {seen.t - tick:.0f} ms" if seen else "missed" if (reach, epoch) in self.missed else "unknown"
         promises = [7, *next((it["promises"] for it in reversed(self.lines["tests"]) if it["t"] < tick), [])]
-        if standing.liars + standing.out == world.most_faulty and world.standing(reach, epoch - 1).out > standing.out:
+        if standing.liars + standing.out == standing.most_faulty and world.standing(reach, epoch - 1).out > standing.out:
             promises.append(32)
         if any(it["sent"] < tick < it["t"] for it in self.lines["swap"]):
             promises.append(38)
+        if any(it["reach"] == reach and it["sent"] < tick < it["t"] for it in self.lines["resize"]):
+            promises.append(124)
+        if any(reach in it["served"] and it["since"] < tick < it["t"] for it in self.lines["parking"]):
+            promises.append(129)
         for promise in promises if standing.has_witnesses else [7]:
             self.check(promise, is_on_time, "an epoch was not signed by its deadline",
                        lambda: f"{label}, deadline at {self.when(tick + self.period)}: {fate}", excuse)
@@ -263,7 +275,7 @@ class Judge(Answers):
                     self.check(13, (reach, epoch, level) in kept, "no honest server has a reading that was saved",
                                f"{reach} epoch {epoch}, from {seen.node} at {self.when(seen.t)}",
                                world.excuse_final(reach, epoch))
-        owed = (world.epoch_at(reach, swept - HEALED_MS) - self.reaches[reach]["first_epoch"]) // PAGE_EPOCHS
+        owed = (min(world.epoch_at(reach, swept - HEALED_MS), world.closed_from[reach]) - self.reaches[reach]["first_epoch"]) // PAGE_EPOCHS
         held = collections.defaultdict(set)
         for it in answers:
             if owed and f"{reach}/pages?" in it["path"] and world.is_member(it["node"], reach, last):
@@ -297,7 +309,7 @@ class Judge(Answers):
                        f"{label} in epoch {world.epoch_at(reach, stream.sent)}: began with {events[0]['id']}")
         arrivals = {it["id"]: it for it in events}
         start = max(first, world.epoch_at(reach, stream.t) + 1)
-        for epoch in range(start, world.epoch_at(reach, stream.closed - DUE_MS - 50)):
+        for epoch in range(start, min(world.epoch_at(reach, stream.closed - DUE_MS - 50), world.closed_from[reach])):
             tick, event = world.tick(reach, epoch), arrivals.get(epoch)
             due = tick + self.period + DUE_MS
             if not self.is_fit(name, reach, tick, due):
@@ -328,7 +340,7 @@ class Judge(Answers):
         for it in self.lines["silence"]:
             node = self.nodes[it["node"]]
             if not node.liar and it["t"] < self.world.end and not self.world.was(
-                    node.name, ("dead", "paused", "full"), it["sent"] - 2000, it["t"] + 100):
+                    node.name, ("dead", "paused", "full", "starved"), it["sent"] - 2000, it["t"] + 100):
                 self.check(72, False, "a running node did not answer",
                            f"{node.name} at {self.when(it['sent'])}: {it['path']}: {it['error']}")
 
@@ -336,7 +348,7 @@ class Judge(Answers):
         world = self.world
         for it in self.lines["swap"]:
             leaver, took_s = self.nodes[it["leaver"]], (it["t"] - it["sent"]) / 1000
-            reach = leaver.reaches[0]
+            reach = next(of for of in leaver.reaches if world.epoch_at(of, it["sent"]) < world.closed_from[of])
             epochs = range(world.epoch_at(reach, it["sent"]), world.epoch_at(reach, it["t"]) + 1)
             trouble = next(filter(None, (world.excuse_live(reach, epoch) for epoch in epochs)), None)
             evidence = f"{leaver.name} for {it['newcomer']} at {self.when(it['sent'])}: {took_s:.1f} s, {it['errors']!r}"
@@ -419,7 +431,8 @@ class Judge(Answers):
             reach, outcomes = it["reach"], outcomes_in(it["lines"])
             excuse = self.world.excuse_signing(reach, self.world.epoch_at(reach, it["t"]))
             epochs = [outcome["epoch"] for outcome in outcomes]
-            owed = list(range(self.reaches[reach]["first_epoch"], self.world.epoch_at(reach, it["sent"])))
+            owed = list(range(self.reaches[reach]["first_epoch"],
+                              min(self.world.epoch_at(reach, it["sent"]), self.world.closed_from[reach])))
             self.check(51, it["status"] == 0 and epochs[:len(owed)] == owed, "an export failed, or lacks epochs",
                        f"{reach}: status {it['status']}, {len(epochs)} of {len(owed)} epochs, {it['errors']!r}", excuse)
             for outcome in outcomes:
@@ -440,6 +453,7 @@ class Judge(Answers):
             attacks[it["node"]] = max(attacks[it["node"]], counted)
         counts["attacks by liars"] = attacks.total()
         names = {"dead": "kills", "paused": "pauses", "cut": "cuts", "clock": "clock steps", "slow": "slow links"}
+        counts["resizes"], counts["notices"] = len(self.lines["resize"]), len(self.lines["notice"])
         counts["vouches"] = len(self.lines["vouch"])
         counts["stalls"] = len(self.lines["radio-stall"])
         counts["recorder stalls over 250 ms"] = sum(it["ms"] > 250 for it in self.lines["stall"])

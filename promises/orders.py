@@ -7,8 +7,8 @@ from rig import Node, Rig
 from scenes import STOPS, check_erasure, churn, end, gang, scenario, sign_alone
 
 
-async def order(rig: Rig, promise: int, *arguments: object) -> bool:
-    """Runs a command that must succeed, and takes over the newcomers that it starts."""
+async def run_adopting(rig: Rig, *arguments: object) -> tuple[int, str]:
+    """Takes over the newcomers that the command starts. Returns its status and errors."""
     command = asyncio.ensure_future(rig.basin(*arguments))
     while not command.done():
         await asyncio.wait([command], timeout=0.1)
@@ -16,6 +16,12 @@ async def order(rig: Rig, promise: int, *arguments: object) -> bool:
             node.is_member = False
             rig.clients.watch(node)
     status, _, errors = command.result()
+    return status, errors
+
+
+async def order(rig: Rig, promise: int, *arguments: object) -> bool:
+    """Runs a command that must succeed."""
+    status, errors = await run_adopting(rig, *arguments)
     rig.check(promise, status == 0, f"{arguments[0]} failed", errors)
     return status == 0
 

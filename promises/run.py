@@ -23,17 +23,23 @@ import floods  # noqa: F401
 import hazards  # noqa: F401
 import leftovers  # noqa: F401
 import orders  # noqa: F401
+import overloads  # noqa: F401
 import refusals  # noqa: F401
+import resizes  # noqa: F401
 import savings  # noqa: F401
 import scenarios  # noqa: F401
 import waits  # noqa: F401
 from judge import PROMISES, Judge
-from plant import BREACHES, plant
+from plant import Planter, breaches_of, plant
+from plant_changes import Closing, Crowding, Parking, Resizing
 from record import load
 from rig import NeverSigned, Rig
 from scenes import SCENARIOS
 
 LONGEST_S = 1200
+LONGEST = ("real", "resize", "closing", "parked", "starved", "crowded")
+PLANTERS = (Planter, Resizing, Closing, Parking, Crowding)
+PLANTED_AT_ONCE = 5
 RELEASE = Path(__file__).resolve().parents[1] / "target" / "release"
 
 
@@ -153,20 +159,21 @@ def main():
         for slot in range(options.jobs):
             slots.put(slot)
         with ThreadPoolExecutor(options.jobs) as pool:
-            longest_first = sorted(names, key=lambda name: not name.startswith("real"))
+            longest_first = sorted(names, key=lambda name: not name.startswith(LONGEST))
             ended = pool.map(lambda name: launch(name, options, slots), longest_first)
             problems += [f"{name} (did not end)" for name, has_ended in zip(longest_first, ended) if not has_ended]
     paths = {it.parent.name: it for it in sorted(options.out.glob("*/record.jsonl.gz"))
              if it.parent.name.rsplit("-", 1)[0] in names}
     cores = len(os.sched_getaffinity(0))
     with ProcessPoolExecutor(cores) as pool:
-        calm = next((path for name, path in paths.items() if name.startswith("calm-")), None)
         tallies = {name: it for name, it in zip(paths, pool.map(judge, paths.values())) if it}
         problems += [f"{name} (not judged)" for name in paths if name not in tallies]
         worst = report(tallies)
-        if calm and calm.parent.name in tallies and not options.no_planting:
-            parts = [BREACHES[part::cores] for part in range(min(cores, len(BREACHES)))]
-            count, unseen = len(BREACHES), sum(pool.map(plant, [calm] * len(parts), parts), [])
+        records = {name.rsplit("-", 1)[0]: paths[name] for name in tallies}
+        parts = [(records[kind.scenario], kind, breaches_of(kind)[first:first + PLANTED_AT_ONCE])
+                 for kind in PLANTERS if kind.scenario in records for first in range(0, len(breaches_of(kind)), PLANTED_AT_ONCE)]
+        if parts and not options.no_planting:
+            count, unseen = sum(len(names) for *_, names in parts), sum(pool.map(plant, *zip(*parts)), [])
             print(f"\nThe judge saw {count - len(unseen)} of {count} planted breaches.", *unseen)
             problems += [f"{name} (planted, and not seen)" for name in unseen]
     summarise(tallies, problems)

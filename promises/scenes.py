@@ -5,7 +5,7 @@ import json
 import re
 from datetime import datetime
 
-from brackets import GOOD_BOUND_MM
+from brackets import GOOD_BOUND_MM, parameters
 from record import is_genuine, now, outcomes_in
 from rig import DATUM_MM, HYSTERESIS_MM, STAGES
 
@@ -119,7 +119,7 @@ async def check_alerts(rig, relay):
     rig.check(67, listed, "a flood raised no alert")
     for path in listed:
         _, alert, _ = await rig.clients.get(relay, path)
-        reading = dict(re.findall(r"basin:(\w+)</valueName><value>([^<]*)", alert)) | {"status": "signed"}
+        reading = parameters(alert) | {"status": "signed"}
         severity = re.search(r"<severity>(\w+)", alert)[1], "AllClear" in alert
         is_bracket = {"low_mm", "high_mm"} <= set(reading) and "level_mm" not in reading  # The judge holds it to the gauges.
         rig.check(67, is_bracket or is_genuine(key, reading), "an alert carries neither a signed reading nor a bracket", reading)
