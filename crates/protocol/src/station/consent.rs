@@ -39,15 +39,13 @@ pub fn is_unanimous(view: View, permit: &Permit, told: &BTreeSet<NodeKey>) -> bo
     let roster = view.known.rosters.at(epoch);
     // Liars may hide the rosters that seat a newcomer, so those that it only dials count too.
     let voters = settled.votes.seats().keys(&roster.witnesses);
-    let is_everybodys = voters.len() == roster.witnesses.len()
+    let is_everybodys = permit.has_every_vote_of(roster)
         && view.known.peers.keys().chain(told).all(|witness| voters.contains(witness));
     // A witness may have lost its disk since an earlier epoch, and a warning under a newer roster
     // may have come before that roster did.
     let is_fresh =
         epoch == view.epoch() && roster.is_common_knowledge(roster.known_since_ms, epoch);
-    (settled.round, settled.generation) == (FIRST_ROUND, roster.generation)
-        && is_fresh
-        && is_everybodys
+    settled.round == FIRST_ROUND && is_fresh && is_everybodys
 }
 
 /// O15: whether the level rests on the reports of the roster before a resize, whose limit on liars has ended.

@@ -214,8 +214,5 @@ impl Joining {
 }
 
 fn unanimous_permit(view: View<'_>, epoch: Epoch) -> Option<&Permit> {
-    let (roster, permit) = (view.known.rosters.at(epoch), view.known.history.permit(epoch)?);
-    // A mere quorum of the roster before a removal has as many votes.
-    let (generation, votes) = (permit.settled().generation, permit.settled().votes.0.len());
-    (generation == roster.generation && votes == roster.witnesses.len()).then_some(permit)
+    view.known.history.permit(epoch).filter(|it| it.has_every_vote_of(view.known.rosters.at(epoch)))
 }
