@@ -370,15 +370,21 @@ def test_a_dam_is_unhealthy_while_its_broker_is_dead(tmp_path, source):
         wait_for("the complaint again", lambda: lost.search(health()))
 
 
+def publish_a_reading(source: ScriptedSource, broker: Mosquitto) -> int:
+    """Sends a reading through a dam that has just started, as far as the broker. Returns its epoch."""
+    wait_for("the dam online", lambda: broker.online() == [True])
+    sent = reading(epoch_now(), 3412)
+    source.send(sent)
+    assert broker.wait_for_a_message_with("reading") == message_of(sent)
+    return sent["epoch"]
+
+
 def test_mqtt_tells_of_a_reading_a_conflict_and_the_dams_death(tmp_path, source):
     broker = Mosquitto(tmp_path)
     with broker.up():
         with run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address], broker.dam_config):
-            wait_for("the dam online", lambda: broker.online() == [True])
-            sent = reading(epoch_now(), 3412)
-            source.send(sent)
-            assert broker.wait_for_a_message_with("reading") == message_of(sent)
-            source.send(reading(sent["epoch"], 9000))
+            epoch = publish_a_reading(source, broker)
+            source.send(reading(epoch, 9000))
             assert broker.wait_for_a_message_with("alarm")["good_until_ms"] is None
         wait_for("the last will", lambda: broker.online() == [True, False])
         assert broker.topics() == {"north/v2/online", "north/v2/r01"}
@@ -390,10 +396,7 @@ def test_a_broker_that_retains_nothing_gets_the_readings_and_the_last_will(
     broker = Mosquitto(tmp_path, retains=False)
     with broker.up():
         with run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address], broker.dam_config):
-            wait_for("the dam online", lambda: broker.online() == [True])
-            sent = reading(epoch_now(), 3412)
-            source.send(sent)
-            assert broker.wait_for_a_message_with("reading") == message_of(sent)
+            publish_a_reading(source, broker)
         wait_for("the last will", lambda: broker.online() == [True, False])
 
 

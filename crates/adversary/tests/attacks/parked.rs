@@ -1,5 +1,7 @@
 //! Three of five witnesses lie, while the other two park the reach and wake it (L2, A6).
 
+use std::collections::BTreeSet;
+
 use basin_adversary::sim::{Link, NodeId, Plan};
 use basin_protocol::consensus::{self, Settled};
 use basin_protocol::history::{self, Learned};
@@ -99,6 +101,26 @@ fn l2_a6_a_wait_that_only_parked_witnesses_could_have_ended_gets_no_second_level
     }
 }
 
+/// Returns a way to ask which levels that side has signed since.
+fn call_side(
+    stage: &mut Stage,
+    at: usize,
+    permit: &Settled<Verdict>,
+) -> impl Fn() -> BTreeSet<i32> + use<> {
+    stage.world.call_to_sign(LIAR, &Vec::from_iter(SIDES[at].iter().map(|&id| (id, permit))))
+}
+
+/// The first honest witness parks, and the other wakes and precommits the second level.
+fn second_side_signs(stage: &mut Stage, permit: &Settled<Verdict>) -> bool {
+    stage.world.set_parked(&PARKED[..1], true);
+    stage.world.set_parked(&PARKED[1..], false);
+    stage.world.run_for_ms(DELTA_MS / 2);
+    assert!(stage.gets_a_precommit(PARKED[1], permit));
+    let signed = call_side(stage, 1, permit);
+    stage.world.run_for_ms(8 * DELTA_MS);
+    !signed().is_empty()
+}
+
 /// One honest witness serves the first side, and parks before it has joined in the signing (A8). The other
 /// wakes, and serves the second side.
 #[test]
@@ -113,20 +135,10 @@ fn l2_a8_witnesses_that_serve_one_after_the_other_get_no_second_level_signed() {
         stage.until(1000);
         stage.show_the_proposal(0, &permits[0]);
         assert!(stage.gets_a_precommit(PARKED[0], &permits[0]));
-        let sign = |stage: &mut Stage, at: usize| {
-            let asked = Vec::from_iter(SIDES[at].iter().map(|&id| (id, &permits[at])));
-            stage.world.call_to_sign(LIAR, &asked)
-        };
-        let first = sign(&mut stage, 0);
+        let first = call_side(&mut stage, 0, &permits[0]);
         stage.until(1000 + DELTA_MS + 20);
         assert_eq!(first().len(), 1);
-        stage.world.set_parked(&PARKED[..1], true);
-        stage.world.set_parked(&PARKED[1..], false);
-        stage.world.run_for_ms(DELTA_MS / 2);
-        assert!(stage.gets_a_precommit(PARKED[1], &permits[1]));
-        let second = sign(&mut stage, 1);
-        stage.world.run_for_ms(8 * DELTA_MS);
-        assert!(second().is_empty(), "both sides sign");
+        assert!(!second_side_signs(&mut stage, &permits[1]), "both sides sign");
     }
 }
 
@@ -138,23 +150,13 @@ fn l2_a8_nor_do_they_if_the_first_holds_the_signature_and_the_stations_have_prom
     stage.world.set_parked(&PARKED[1..], true);
     stage.next_epoch();
     let permits = stage.split_permits();
-    let sign = |stage: &mut Stage, at: usize| {
-        let asked = Vec::from_iter(SIDES[at].iter().map(|&id| (id, &permits[at])));
-        stage.world.call_to_sign(LIAR, &asked)
-    };
     stage.until(stage.promised_ms(SIDES[1][0]) - 2 * DELTA_MS);
     stage.send_views(&PARKED[..1], HIGH_MM);
     stage.show_the_proposal(0, &permits[0]);
     assert!(stage.gets_a_precommit(PARKED[0], &permits[0]));
-    let first = sign(&mut stage, 0);
+    let first = call_side(&mut stage, 0, &permits[0]);
     stage.world.run_for_ms(DELTA_MS + 10);
     let reading = stage.reading(first().pop_first().expect("the first side signs"));
     show(&mut stage.world, LIAR, &PARKED[..1], &reading);
-    stage.world.set_parked(&PARKED[..1], true);
-    stage.world.set_parked(&PARKED[1..], false);
-    stage.world.run_for_ms(DELTA_MS / 2);
-    assert!(stage.gets_a_precommit(PARKED[1], &permits[1]));
-    let second = sign(&mut stage, 1);
-    stage.world.run_for_ms(8 * DELTA_MS);
-    assert!(second().is_empty(), "both sides sign");
+    assert!(!second_side_signs(&mut stage, &permits[1]), "both sides sign");
 }
