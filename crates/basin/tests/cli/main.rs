@@ -7,6 +7,7 @@ mod bad_input;
 mod calibration;
 mod checking;
 mod commissioning;
+mod crowded;
 mod days;
 mod demo;
 mod fleet;
