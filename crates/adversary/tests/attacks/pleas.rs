@@ -49,6 +49,19 @@ fn k2_fourteen_pleaders_strip_nobody() {
     assert_eq!(world.end_without_liars(), []);
 }
 
+/// A fault of the liar, and not of the product: its next pleader has been convicted as a dealer, and pleads in
+/// vain while the others wait for it. So tests among such liars can meet a weaker gang than they name.
+#[test]
+#[should_panic(expected = "the gang has stalled")]
+fn known_issue_pleaders_go_on_forcing_sharings_after_one_is_convicted() {
+    let (mut world, _) = infested(Plan::of(30, 4).link(Link::CELLULAR), Strategy::Plead, 0);
+    let epochs = world.epoch()..world.run_epochs(16).end;
+    assert_on_time(&mut world, epochs);
+    let forced = sharings_made(&world) - 1;
+    assert!(forced >= 1 && world.attacks("bad_pieces") >= 1, "the gang has not begun");
+    assert!(forced >= 3, "the gang has stalled: {forced} forced");
+}
+
 #[test]
 fn k2_k3_pleaders_who_cheat_in_every_plan_strip_nobody_and_hold_up_no_swap() {
     let mut world = World::new(Plan::of(15, 4).link(Link::CELLULAR));
