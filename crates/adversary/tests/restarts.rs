@@ -234,6 +234,28 @@ fn a1_s3_no_restart_resharing_or_dead_sensor_leaves_a_coordinator_a_stale_nonce(
     world.assert_promises_kept();
 }
 
+/// Every signature needs this station, and there is no other witness to ask it for a new nonce.
+#[test]
+fn s2_a_signer_that_restarts_as_it_is_called_may_offer_again() {
+    let mut world = World::signing(Plan::of(5, 1));
+    [3, 4].into_iter().for_each(|id| world.crash(id));
+    world.run_epochs(3);
+    let called_for = world.tap(|letter, message| match message {
+        Message::ToStation(ToStation::Signing {
+            call: Call { topic: Topic::Reading(epoch), attempt: Some(_), .. },
+            ..
+        }) if letter.to == 0 => Some(epoch),
+        _ => None,
+    });
+    assert!(world.run_until(world.plan.period_ms, |_| !called_for.borrow().is_empty()));
+    let epoch = called_for.take()[0];
+    world.restart(0);
+    world.run_to_ms(world.charter.schedule.deadline_ms(epoch) - 1);
+    assert!(world.level_mm(epoch).is_some(), "the coordinator still waits for the lost share");
+    assert!(!called_for.borrow().is_empty(), "the first attempt was enough");
+    world.assert_promises_kept();
+}
+
 #[test]
 fn s4_a_reading_that_one_station_has_served_outlives_a_blackout_and_its_disk() {
     for witnesses in [3, 4] {
