@@ -27,7 +27,7 @@ pub struct Args {
     /// The authority's secret key, in a file or a pipe
     #[arg(long, value_name = "FILE", default_value = "authority.key")]
     authority: PathBuf,
-    /// How many founders there must be. This holds for ever
+    /// How many founders there must be
     #[arg(long, default_value_t = Blueprint::DEFAULT_STATIONS)]
     stations: u16,
     /// Members of other reaches, or confirmed sites [default: the other reaches' witnesses, or for

@@ -19,7 +19,7 @@ pub enum Command {
     Status(status::Args),
     /// Show every reach, worst first: its margin, and who is out, why and since when
     ///
-    /// It asks only the witnesses. The margin is the number of stations that are ok, less those
+    /// It asks witnesses and relays. The margin is the number of stations that are ok, less those
     /// needed to sign.
     Fleet(fleet::Args),
     /// Say whether stations or witnesses can be spared for a restart now
