@@ -107,7 +107,8 @@ fn k2_a_run_of_witness_swaps_does_not_keep_the_oldest_sharing_from_dealing() {
     let began_ms = world.now_ms();
     _ = world.run_until(10 * MINUTE_MS, |it| it.holds_share(VICTIM));
     let took_ms = world.now_ms() - began_ms;
-    assert!(took_ms <= 50_000, "its share takes another {took_ms} ms");
+    // Two plans of about 6 s each. A roster that ended one would add as much again.
+    assert!(took_ms <= 20_000, "its share takes another {took_ms} ms");
 }
 
 /// The victim's absence piles sharings up. One seat changes hands each time, so only the newest can deal.
