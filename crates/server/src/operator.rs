@@ -71,8 +71,10 @@ fn check_health(api: &Api) -> Result<(), Refusal> {
     }
     let awaits_founders =
         |it: &Archive| api.new_reaches.contains(&it.reach()) && it.keyed().is_none();
-    // Relays keep a closed reach's history. A witness that lacks some can no longer fetch it.
-    let is_excused = |it: &Archive| awaits_founders(it) || (it.has_closed() && !api.is_relay());
+    // Relays keep a closed reach's history. A witness at rest fetches no more, and has other reaches to serve.
+    let is_excused = |it: &Archive| {
+        awaits_founders(it) || (it.has_closed() && !api.is_relay() && !api.is_station)
+    };
     if let Some(behind) = api.archives.values().find(|it| !it.is_healthy() && !is_excused(it)) {
         return Err(Refusal::unavailable(format!("not caught up on {}", behind.reach()))
             .coded(Code::NotCaughtUp));

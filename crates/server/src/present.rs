@@ -1,5 +1,7 @@
 //! The routes that only the witnesses can answer.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::http::{HeaderMap, StatusCode};
 use basin_api::wire::{ChallengeJson, PresentJson, RosterJson, text};
@@ -44,6 +46,13 @@ pub async fn roster(Reach(archive): Reach, headers: HeaderMap) -> Answer {
             if is_a_caches { StatusCode::FORBIDDEN } else { StatusCode::SERVICE_UNAVAILABLE };
         return Err(Refusal::new(status, "no quorum of witnesses confirms the roster: ask again"));
     };
+    // O16: the last page may be signed within the last epoch, and confirms the closing roster whatever the clock says.
+    if confirmed.roster.annex.closed_from.is_some() {
+        let schedule = archive.schedule();
+        let left_ms =
+            schedule.tick_ms(confirmed.roster.from_epoch).saturating_sub(confirmed.time_ms);
+        tokio::time::sleep(Duration::from_millis(left_ms.min(schedule.period_ms))).await;
+    }
     Ok(Cache::Seconds(1).on(Json(RosterJson::new(&confirmed.roster, first_epoch))))
 }
 

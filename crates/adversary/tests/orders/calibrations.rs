@@ -247,3 +247,26 @@ fn l3_a_calibration_neither_hides_a_flood_nor_makes_one() {
         assert_eq!(is_in_flood_after(&mut world, 30), [stage_mm == CREST_MM; 2]);
     }
 }
+
+/// No signature covers a datum, so a server gives a reading that of the newest roster that it knows.
+#[test]
+#[should_panic(expected = "it serves the reading on the old datum")]
+fn known_issue_a_node_that_lacks_a_calibration_takes_no_reading_on_its_datum() {
+    let (mut world, step) = still_river();
+    world.crash(0);
+    send(&mut world, vec![step]);
+    see_through(&mut world, MINUTE_MS);
+    world.lose(|sent, message| {
+        sent.to == 0
+            && matches!(message, Message::Rosters(_) | Message::Welcome(_) | Message::Log(_))
+    });
+    world.restart(0);
+    let last = world.run_epochs(4).end - 1;
+    assert_eq!(world.level_mm(last), Some(STAGE_MM + ZERO_MM));
+    let disk = &world.node(0).disk;
+    let has_the_roster = disk.values.keys().any(|it| it.0.starts_with("roster-"));
+    assert!(
+        has_the_roster || disk.outcomes.range(world.roster().from_epoch..).next().is_none(),
+        "it serves the reading on the old datum"
+    );
+}

@@ -55,10 +55,30 @@ fn o16_a_witness_that_has_missed_the_closing_learns_of_it_from_those_at_rest() {
     world.crash(8);
     let end = close(&mut world);
     run_to(&mut world, end + 30);
+    world.lose(|_, message| matches!(message, Message::History(_)));
     world.restart(8);
     world.run_epochs(3);
     assert!(holds_a_secret(&world, 8), "it waits for the last page");
     world.set_clock(8, 24 * 60 * MINUTE_MS as i64);
     world.run_epochs(2);
     assert!(!holds_a_secret(&world, 8));
+}
+
+#[test]
+fn o16_nodes_that_were_away_for_the_closing_get_the_last_readings_and_then_rest() {
+    let (mut world, absent) = (World::signing(Plan::of(6, 5)), [0, 10]);
+    world.run_epochs(3);
+    absent.iter().for_each(|id| world.crash(*id));
+    let end = close(&mut world);
+    run_to(&mut world, end + 1000);
+    absent.iter().for_each(|id| world.restart(*id));
+    world.run_epochs(6);
+    for id in absent {
+        let (own, whole) = (&world.node(id).disk, &world.node(6).disk);
+        assert!(own.outcomes.keys().eq(whole.outcomes.keys()), "node {id}");
+        assert!(
+            own.pages.keys().eq(whole.pages.keys()) && !holds_a_secret(&world, id),
+            "node {id}"
+        );
+    }
 }

@@ -235,7 +235,10 @@ impl Searches {
         ledger: &dyn Ledger,
     ) -> Vec<(Vec<NodeKey>, Span)> {
         let (retry_ms, period_ms) = (2 * roster.settings.delta_ms, roster.schedule.period_ms);
-        let closed = roster.schedule.epoch_at(now_ms.saturating_sub(retry_ms)).saturating_sub(1);
+        // O16: a reach that has closed has no later epochs to look for.
+        let end = roster.annex.closed_from.unwrap_or(Epoch::MAX);
+        let closed =
+            roster.schedule.epoch_at(now_ms.saturating_sub(retry_ms)).min(end).saturating_sub(1);
         // K7: blank pages are signed in turn. To chase them would keep it from all that is older.
         let horizon = Horizon { first_unpaged: blank.unwrap_or(settled.first_unpaged), ..settled };
         let within = |first: Epoch, last: Epoch, gaps: Gaps| {

@@ -6,6 +6,7 @@ mod behind;
 mod by_date;
 mod calibration;
 mod catching_up;
+mod closing;
 mod crowds;
 mod doctored;
 mod exports;
