@@ -248,25 +248,67 @@ fn l3_a_calibration_neither_hides_a_flood_nor_makes_one() {
     }
 }
 
-/// No signature covers a datum, so a server gives a reading that of the newest roster that it knows.
+/// No signature covers a datum, so a server gives a reading that of the newest roster that it knows. And a
+/// station answers a witness's question for readings without knowing which roster that is.
 #[test]
 #[should_panic(expected = "it serves the reading on the old datum")]
-fn known_issue_a_node_that_lacks_a_calibration_takes_no_reading_on_its_datum() {
-    let (mut world, step) = still_river();
-    world.crash(0);
+fn known_issue_a_witness_that_lacks_a_calibration_takes_no_reading_on_its_datum() {
+    let ((mut world, step), id) = (still_river(), STATIONS.end + 3);
+    world.lose(move |sent, message| {
+        sent.to == id && !(STATIONS.contains(&sent.from) && matches!(message, Message::History(_)))
+    });
     send(&mut world, vec![step]);
     see_through(&mut world, MINUTE_MS);
-    world.lose(|sent, message| {
-        sent.to == 0
-            && matches!(message, Message::Rosters(_) | Message::Welcome(_) | Message::Log(_))
-    });
-    world.restart(0);
-    let last = world.run_epochs(4).end - 1;
+    let last = world.run_epochs(12).end - 1;
     assert_eq!(world.level_mm(last), Some(STAGE_MM + ZERO_MM));
-    let disk = &world.node(0).disk;
+    let disk = &world.node(id).disk;
     let has_the_roster = disk.values.keys().any(|it| it.0.starts_with("roster-"));
     assert!(
         has_the_roster || disk.outcomes.range(world.roster().from_epoch..).next().is_none(),
         "it serves the reading on the old datum"
     );
+}
+
+/// Whether a node that misses the calibration, and is back so long after a tick, records a reading on the new
+/// datum before it has the roster.
+fn takes_a_reading_first(id: NodeId, is_cut: bool, offset_ms: u64) -> bool {
+    let (mut world, step) = still_river();
+    if is_cut {
+        world.isolate(&[id])
+    } else {
+        world.crash(id)
+    }
+    send(&mut world, vec![step]);
+    see_through(&mut world, MINUTE_MS);
+    let date = world.roster().from_epoch;
+    world.run_to_ms(world.charter.schedule.tick_ms(world.epoch() + 1) + offset_ms);
+    if is_cut {
+        world.heal_network()
+    } else {
+        world.restart(id)
+    }
+    let first = Rc::new(RefCell::new(None));
+    let sink = first.clone();
+    world.crash_before(id, move |action| {
+        let is_a_reading = match action {
+            Action::Put(label, _) if label.0.starts_with("roster-") => false,
+            Action::Record(it) if it.iter().any(|it| it.0 >= date) => true,
+            _ => return false,
+        };
+        sink.borrow_mut().get_or_insert(is_a_reading);
+        false
+    });
+    world.run_epochs(6);
+    assert!(world.node(id).disk.outcomes.contains_key(&date));
+    first.take().unwrap()
+}
+
+#[test]
+fn o11_a_node_that_was_away_for_a_calibration_gets_the_roster_before_any_reading_on_it() {
+    let mut wrong = Vec::new();
+    for (id, is_cut) in [(0, false), (0, true), (STATIONS.end + 3, false)] {
+        let offsets_ms = (0..600).step_by(50).filter(|it| takes_a_reading_first(id, is_cut, *it));
+        wrong.extend(offsets_ms.map(|it| (id, is_cut, it)));
+    }
+    assert_eq!(wrong, []);
 }

@@ -68,6 +68,7 @@ impl Node {
         match message {
             Message::Position(position) => self.on_position(turn, from, position),
             _ if !is_a_member || self.is_beyond_its_ration(from, &message) => Ok(()),
+            _ if self.asks_before_its_datum(from, &message) => Ok(()),
             Message::History(it @ (Fetch(_) | FetchOutcomes(_))) => self.on_history(turn, from, it),
             Message::Voucher(it @ Want(_)) => self.on_voucher_message(turn, from, it),
             _ => Ok(()),
