@@ -382,3 +382,51 @@ fn s3_a_copy_with_the_same_random_source_draws_other_nonces_for_other_purposes()
     assert_eq!(commitments[0], next_commitment(COORDINATOR, first, (1, 1)));
     assert_eq!(std::collections::BTreeSet::from(commitments).len(), commitments.len());
 }
+
+/// Seats 0 to 2 withhold every share, and seats 6 and 7 are down. In period 6 all stations start anew.
+/// Returns how many shares were called for in each period, up to the signature.
+fn calls_in_an_outage(has_the_turn: impl Fn(u64) -> bool) -> Vec<usize> {
+    let (mut reach, roster) = (Reach::new(), Arc::clone(rosters(8, 4).newest()));
+    let holders = Holders { slot: 0, roster: Arc::clone(&roster), sharing: reach.sharing.clone() };
+    let mut coordinator = Coordinator::new(subject("level"), vec![holders], 0, &reach.memory);
+    let (mut calls, mut replies) = (vec![0; 9], Vec::new());
+    for now_ms in (0..9 * PERIOD_MS).step_by(10) {
+        let period = now_ms / PERIOD_MS;
+        if now_ms == 6 * PERIOD_MS {
+            reach.signers.fill_with(Signer::default);
+        }
+        coordinator.has_the_turn = has_the_turn(period);
+        let mut out = coordinator.wake(now_ms, &mut reach.memory);
+        for (from, reply) in std::mem::take(&mut replies) {
+            out.extend(coordinator.receive(now_ms, from, reply, &mut reach.memory));
+        }
+        for coordinated in out {
+            let Coordinated::Call(to, call) = coordinated else {
+                return calls[..=period as usize].to_vec();
+            };
+            calls[period as usize] += usize::from(call.attempt.is_some());
+            let spoiler = call.attempt.as_ref().and_then(|it| it.signers().iter().next());
+            for key in to {
+                let seat = roster.station_seat(&key).unwrap();
+                if (seat < 6 || period >= 6) && (seat >= 3 || Some(seat) != spoiler) {
+                    let reply = reach.answer(seat.into(), "level", &call).unwrap();
+                    replies.extend(reply.map(|it| (key, it)));
+                }
+            }
+        }
+    }
+    panic!("nothing was signed");
+}
+
+#[test]
+fn s4_liars_spoil_a_long_signing_again_only_in_the_coordinators_turns() {
+    let calls = calls_in_an_outage(|period| period % 3 == 0);
+    assert_eq!([calls[1], calls[2], calls[4], calls[5]], [0; 4]);
+    // Two attempts of five signers each, in which the three honest ones are not called.
+    assert!((1..=4).contains(&calls[3]), "{calls:?}");
+}
+
+#[test]
+fn s4_one_turn_ends_a_long_signing_though_every_offered_nonce_is_lost() {
+    assert_eq!(calls_in_an_outage(|period| period % 3 == 0).len(), 7);
+}
