@@ -57,6 +57,9 @@ pub struct Record {
     /// The newest sample, until it is known whether its epoch has a reading.
     pending: Option<Entry>,
     sent: Option<Sent>,
+    /// The minute of the newest entry that the witnesses have saved, and its highest such level. Without this,
+    /// a station in touch with a reach that cannot sign would send each epoch's level as a minute's first.
+    delivered: Option<(u64, i32)>,
 }
 
 impl Record {
@@ -92,9 +95,12 @@ impl Record {
         let is_needed =
             |it: &Entry| view.ledger.signed_mm(it.epoch).is_none() && newest < Some(it.epoch);
         let Some(entry) = self.pending.take().filter(is_needed) else { return Vec::new() };
+        let minute = |it: &Entry| LateReports::minute_of(schedule, it.epoch);
+        if self.delivered.is_some_and(|(at, mm)| at == minute(&entry) && mm >= entry.stage_mm) {
+            return Vec::new();
+        }
         let hour = hour_of(schedule, entry.epoch);
         let entries = self.hours.entry(hour).or_default();
-        let minute = |it: &Entry| LateReports::minute_of(schedule, it.epoch);
         let earlier =
             Vec::from_iter(entries.iter().rev().take_while(|it| minute(it) == minute(&entry)));
         if earlier.iter().any(|it| it.stage_mm >= entry.stage_mm) {
@@ -127,6 +133,9 @@ impl Record {
             savers.count() >= enough
         };
         let saved = self.sent.take_if(is_saved).map_or(0, |it| it.last);
+        let delivered = self.hours.values().flatten().take_while(|it| it.epoch <= saved).last();
+        let minute = |it: &Entry| LateReports::minute_of(rosters.schedule(), it.epoch);
+        self.delivered = delivered.map(|it| (minute(it), it.stage_mm)).or(self.delivered);
         if self.sent.as_ref().is_some_and(|it| open.abs_diff(it.sent_in) < RESEND_EPOCHS) {
             return Vec::new();
         }
