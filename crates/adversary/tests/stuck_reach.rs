@@ -89,3 +89,44 @@ fn l7_a_station_whose_reach_has_stopped_asks_for_outcomes_once_a_period() {
     world.run_epochs(8);
     assert!((4..=9).contains(&asked.take().len()));
 }
+
+#[test]
+fn h1_one_witness_at_a_time_asks_the_stations_for_a_reading_that_all_are_signing() {
+    let (mut world, _) = stuck();
+    let (stations, witnesses) = (world.ids(Role::Station), world.ids(Role::Witness));
+    let asked = world.tap(move |letter, message| {
+        let asks = matches!(message, Message::History(history::Message::FetchOutcomes(_)));
+        (asks && witnesses.contains(&letter.from) && stations.contains(&letter.to)).then_some(())
+    });
+    world.run_epochs(8);
+    let asked = asked.take().len();
+    assert!((1..=8 * 7).contains(&asked), "{asked}");
+}
+
+#[test]
+fn a9_a_station_sends_no_level_that_is_neither_the_first_nor_the_highest_of_its_minute() {
+    let (mut world, _) = stuck();
+    let (station, witness) = (world.ids(Role::Station)[0], world.ids(Role::Witness)[0]);
+    let sent = world.tap(move |letter, message| match message {
+        Message::LateReports(it) if (letter.from, letter.to) == (station, witness) => Some(it),
+        _ => None,
+    });
+    world.run_epochs(36);
+    let reports = Vec::from_iter(sent.take().into_iter().flat_map(|it| it.reports));
+    let minutes = reports.chunk_by(|a, b| a.0 / 12 == b.0 / 12);
+    assert!(minutes.clone().count() >= 3);
+    for minute in minutes {
+        assert!(minute.is_sorted_by(|a, b| a.1.level_mm < b.1.level_mm), "{minute:?}");
+    }
+}
+
+#[test]
+fn h1_one_witness_at_a_time_fetches_a_permit_that_all_hold() {
+    let is_a_permit = |it: &Message| {
+        matches!(it, Message::History(history::Message::Answer(it))
+            if it.settled.iter().any(|it| it.value.level_mm().is_some()))
+    };
+    // The leader asks the three others at once, and again in its search.
+    let sent = count(&mut stuck().0, is_a_permit);
+    assert!((1..=2 * 3 * EPOCHS).contains(&sent), "{sent}");
+}
