@@ -8,8 +8,10 @@ use basin_reading::{NodeKey, Signature};
 
 use super::conflicts;
 use crate::agreement::Proposal;
-use crate::consensus::{FIRST_ROUND, Lock, Message, Output, Phase};
+use crate::consensus::{FIRST_ROUND, Lock, Message, Output, Phase, Vote};
 use crate::history::Learned;
+use crate::offence::Offence;
+use crate::statement::Statement;
 use crate::verdict::{Proof, Verdict};
 use crate::view::{Effect, View};
 
@@ -42,12 +44,14 @@ pub fn add_precommit(
     view: View,
     from: NodeKey,
     (lock, signature): (&Lock<Verdict>, Signature),
-) -> Option<Effect> {
-    let held = view.known.history.permit(lock.span.first)?.settled();
-    let roster = view.known.rosters.get(held.generation)?;
+) -> Option<Result<Effect, Offence>> {
+    let (held, ballot) = (view.known.history.permit(lock.span.first)?.settled(), lock.ballot());
+    let roster = view.known.rosters.get(held.generation).filter(|_| held.ballot() == ballot)?;
     let seat = roster.witness_seat(&from).filter(|it| !held.votes.0.contains_key(it))?;
-    let mut settled = held.clone();
-    settled.votes.0.insert(seat, signature);
-    settled.check(Phase::Precommit, roster).ok()?;
-    Some(Effect::Made(Box::new(Learned::Settled(Proof::of_checked(settled, &view.known.rosters)))))
+    let checked = Vote(Phase::Precommit, ballot).check(roster.vote_scope(), &from, &signature);
+    Some(checked.map(|()| {
+        let mut settled = held.clone();
+        settled.votes.0.insert(seat, signature);
+        Effect::Made(Box::new(Learned::Settled(Proof::of_checked(settled, &view.known.rosters))))
+    }))
 }
