@@ -132,8 +132,10 @@ class Clients:
                 callback(outcome)
             self.rig.spawn(self.ask_stations(reach, epoch))
             if (reach, epoch - 1) not in self.seen:  # A stream that has said `unknown` does not bring the reading.
+                last = max((it for of, it in self.seen if of == reach and it < epoch), default=epoch)
+                first = min(epoch - 30, last + 1)
                 for witness in (it for it in self.rig.witnesses() if "dead" not in it.faults):
-                    self.rig.spawn(self.get(witness, f"/v1/reaches/{reach}/epochs?from={epoch - 30}&to={epoch - 1}"))
+                    self.rig.spawn(self.get(witness, f"/v1/reaches/{reach}/epochs?from={first}&to={min(epoch - 1, first + 999)}"))
 
     async def ask_stations(self, reach, epoch):
         stations = [it for it in self.rig.stations(reach, left=True) if "dead" not in it.faults]

@@ -56,6 +56,7 @@ def among_too_few_places(name: str, liars: dict[str, str], has_faults: bool) -> 
     async def play(rig: Rig) -> None:
         more = {"river": rivers, "before_the_start": [Agency().open]}
         await up_calibrated(rig, liars, stations=4, reaches=6, **more)
+        await rig.until(15)  # The first rise can fall on the calibration, which then hides it.
         may_park(rig, True, *rig.reaches[2:])
         await limit_places(rig, True)
         since = now()
@@ -117,28 +118,34 @@ def starved(node: Node, cores: float) -> Iterator[None]:
 
 @scenario
 async def starved_witnesses(rig: Rig) -> None:
-    """Every witness gets half of the CPU that it has been using for six reaches, among hoarders.
-    Stations and relays fail meanwhile, and a swap is ordered. The witnesses are out until none has
-    a reach parked."""
+    """Every witness gets half of the CPU that it has been using for six reaches, and then a little
+    more than all, beside a hoarder. Stations and relays fail meanwhile, and a swap is ordered. The
+    witnesses are out until none has a reach parked."""
     liars = gang("hoard", 1, witness=False)
     more = {"river": rivers, "before_the_start": [Agency().open]}
     await up_calibrated(rig, liars, stations=4, reaches=6, per_s=20, **more)
     witnesses, began = rig.witnesses(), time.monotonic()
-    before = [cpu_s(it.pid) for it in witnesses]
+    before = {it: cpu_s(it.pid) for it in witnesses}
     await rig.epochs(6)
-    with contextlib.ExitStack() as rations:
-        for witness, used_s in zip(witnesses, before, strict=True):
-            cores = (cpu_s(witness.pid) - used_s) / (time.monotonic() - began)
-            rig.fault(witness, "starved", True)
-            rations.enter_context(starved(witness, cores / 2))
+    needs = {it: (cpu_s(it.pid) - before[it]) / (time.monotonic() - began) for it in witnesses}
+
+    async def swap_soon() -> None:
         await rig.epochs(10)
-        swap = rig.spawn(rig.swap(rig.stations("r01")[0], tries=3))
-        await churn(rig, 30, stations=3, witnesses=0)
-        rig.record.add("starving", parked=[sorted(await parked_at(rig, it)) for it in witnesses])
+        await rig.swap(rig.stations("r01")[0], tries=3)
+
+    swap = rig.spawn(swap_soon())
+    for share, epochs in (0.5, 40), (1.3, 20):
+        with contextlib.ExitStack() as rations:
+            for witness, cores in needs.items():
+                rig.fault(witness, "starved", True)
+                rations.enter_context(starved(witness, cores * share))
+            await churn(rig, epochs, stations=3, witnesses=0)
+            parked = [sorted(await parked_at(rig, it)) for it in witnesses]
+            rig.record.add("starving", share=share, parked=parked)
     until = now() + RECOVERED_S * 1000
-    while any(parked := [await parked_at(rig, it) for it in witnesses]) and now() < until:
+    while any(left := [await parked_at(rig, it) for it in witnesses]) and now() < until:
         await asyncio.sleep(1)
-    rig.check(108, not any(parked), "reaches stay parked though the CPU is back", parked)
+    rig.check(108, not any(left), "reaches stay parked though the CPU is back", left)
     for witness in witnesses:
         rig.fault(witness, "starved", False)
     rig.tests(130)
