@@ -640,3 +640,41 @@ Neither seed had `bad-gauges`, `disks-lost-among-pleas`, `sharings-missed-among-
 
 **A day's swaps in calibrated reaches.** `day-calibrated-*` passed with each of its three strategies on 9fa1a1e5, with seed 301: every epoch was signed on time and in range.
 On 433fbe22 the one with equivocating liars missed an epoch, the one whose liars stall the signing passed, and the third was not run.
+
+## Resizing, closing, parking and notices
+
+A model that wrote none of the product added P124 to P137 and nine scenarios. The judge now takes each epoch's thresholds from its own roster, and every scenario has a hydrologist's client.
+It saw 112 of 112 planted breaches, of which 37 are new. Three excuses were added, and the documents of ba0b8a80 state each:
+
+- Two copies of an alert may carry different valid signatures (P97). The judge verifies both.
+- `fleet` may have no witness's report for an epoch after a resize (P102).
+- A station that was not running when its reach closed keeps its share (P128).
+
+All runs had four cores of a machine that others used too. None was a whole run.
+
+| Build | Seed | What ran | Broken within the documents' conditions |
+|---|---|---|---|
+| ba0b8a80 | 7001 | `calm`, and eight new ones. The recorder stalled for over 250 ms 521 times | Finds 1 to 3, and many promises by lateness. P4 twice, during stalls of over 1.6 s. In `calm`, P68 and P97 while the relays lacked epochs. The lateness was not traced further |
+| ba0b8a80 | 7002 | `calm`, and all nine new ones, with six stalls | Finds 1 to 8 |
+| ba0b8a80 | 7003 | 16 older ones | None |
+| ba0b8a80 | 7004 | 11 older ones and `starved-witnesses`, with 117 stalls | P19 and P21. Each example that was read came during a stall |
+| With mends for finds 1 and 7 | 7004, 7005 | Seven runs of six new ones, with 52 stalls | Finds 2, 5 and 9. P19 and P21, mostly during stalls. P121 and P99 held |
+
+| Find | What was seen | Cause |
+|---|---|---|
+| 1 | **Just after a start, stations and witnesses served their newest readings without `datum`** (P121). It lasted about 100 ms, and showed in most restarts of a witness with six reaches | The readings were served before the rosters |
+| 2 | **A station or witness that is down through a closing, and returns after the others are at rest, never gets the last readings** (P3, P16, P17, P24, P49). Nor does a witness that is emptied then. Both say `unknown` for good, and `/healthz` is 200 (P29). The relays were whole | A node at rest answers only a position |
+| 3 | A station that had been swapped out became healthy when the reach closed (P29) | Not traced |
+| 4 | After the witnesses of a parked reach were restarted, it missed epochs until 18 s after a quorum served it (P7, P130). `fleet` suggested `basin recover` meanwhile | Its stations knock only every 20 s, and so do not notice a restart |
+| 5 | A restarted or emptied witness parked a reach within 24 epochs of a flood. With two such witnesses the reach missed nine epochs (P129, P38) | A node saves the base, but not how long the flood is held |
+| 6 | `roster` gave a closing roster up to a period before its date, and a relay then refused it for 2 s (P26) | Probably that a server with the last page asks no witness |
+| 7 | After one witness's swap, a relay gave readings without a bound (P99) | Not traced here |
+| 8 | After a blackout, witnesses with 258 reaches took over two epochs of 2 s to sign again (P7, P24, P26). They forgot no outcome | Probably the start of 258 reaches on shared cores |
+| 9 | In `starved-witnesses`, a reading was first seen 10 s after one that is 70 epochs later (P4, P117) | The client asked for only the last 30 epochs of a gap, and nobody asked for that epoch in between. So the record shows neither order. The client now asks for the whole gap |
+
+No resize gave a wrong level, bound or bracket within the limits, and no notice was lost or false.
+
+**Wrong guesses.** The first judge of notices took the next epoch's notice for the last word on a crest, and held a new witness to a reach that had closed before it came.
+The parking scenes began before the first crest, though a rise in the very epoch of a calibration does not count as one. They now wait for the crest.
+`starved-witnesses` signs almost nothing while it starves, at a half, nine tenths or 1.3 times the CPU that its witnesses used in calm. They use about the least that a process can be rationed to, and the clients' questions count against it.
+So that scene checks answers, parking and recovery, and only the scenes with too few places check who is served.
