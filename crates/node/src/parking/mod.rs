@@ -128,7 +128,8 @@ impl Parking {
         let ranked = [&reaches[..claims], &reaches[always..], &reaches[claims..always]];
         let favoured =
             if kept_waiting > 0 || state.cpu.stays_behind() { reaches.len() } else { claims };
-        scheduler.rank(ranked.into_iter().flatten().map(|it| state.reaches[&it.1].id), favoured);
+        let ids = ranked.into_iter().flatten().map(|it| state.reaches[&it.1].id);
+        scheduler.rank(ids.enumerate().map(|(rank, id)| (id, rank.min(favoured))));
         for (at, (_, reach)) in reaches.iter().enumerate() {
             let (entry, service) =
                 (&state.reaches[reach], if at < always { Service::Always } else { rest });

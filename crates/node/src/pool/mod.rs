@@ -5,6 +5,7 @@
 //! or the earliest timer, as often as the `pace` allows. Only the `crew` is polled, for threads that a disk holds up.
 
 mod crew;
+mod line;
 mod pace;
 mod queue;
 #[cfg(test)]
@@ -140,14 +141,15 @@ impl Scheduler {
         lock(&self.state).is_ending
     }
 
-    /// The order in which these reaches get a thread. It holds for the `favoured` first ones, and the rest are equal.
-    pub fn rank(&self, ranked: impl Iterator<Item = Id>, favoured: usize) {
-        lock(&self.state).queue.rank(ranked, favoured);
+    /// The order in which these reaches get a thread: the least rank first.
+    pub fn rank(&self, ranks: impl Iterator<Item = (Id, usize)>) {
+        let queue = &mut lock(&self.state).queue;
+        ranks.for_each(|(id, rank)| queue.rank(id, rank));
     }
 
     /// How many served reaches have waited for a thread since then.
     pub fn count_waiting_since(&self, since: Instant) -> usize {
-        lock(&self.state).queue.waiting_since(since).count()
+        lock(&self.state).queue.count_waiting_since(since)
     }
 
     /// Since the last call.

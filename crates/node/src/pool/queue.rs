@@ -4,10 +4,11 @@
 //! threads are behind, all epochs go by their reaches' **ranks**, which are the same at every witness. So an
 //! overload makes only the last reaches late, even in the seconds before those are parked.
 
-use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use basin_reading::ReachId;
+
+use super::line::Line;
 
 /// Bulk work goes ahead of everything for one part in so many of the threads' time.
 const BULK_PARTS: u32 = 8;
@@ -79,37 +80,19 @@ struct Entry {
     bulk_solvent_at: Instant,
 }
 
-/// Reaches by the time from which they have one kind of work.
-#[derive(Default)]
-struct Line {
-    all: BTreeSet<(Instant, Id)>,
-    /// The same, but none before it is within its shares.
-    solvent: BTreeSet<(Instant, Id)>,
-}
-
-fn first_due(set: &BTreeSet<(Instant, Id)>, now: Instant) -> Option<Id> {
-    set.first().filter(|(at, _)| *at <= now).map(|(_, id)| *id)
-}
-
-fn set_member<T: Ord>(set: &mut BTreeSet<T>, item: T, is_member: bool) {
-    _ = if is_member { set.insert(item) } else { set.remove(&item) };
-}
-
-impl Line {
-    fn set(&mut self, id: Id, at: Instant, solvent_at: Instant, is_member: bool) {
-        set_member(&mut self.all, (at, id), is_member);
-        set_member(&mut self.solvent, (at.max(solvent_at), id), is_member);
-    }
-}
-
 pub struct Queue {
     threads: u32,
     entries: Vec<Entry>,
-    urgent: Line,
-    bulk: Line,
-    parked: u32,
-    /// So many ranks count. The other reaches go oldest first, which makes the fewest late while there is room.
-    favoured: usize,
+    /// Every reach that has a key, by its urgent work.
+    urgent: Line<()>,
+    /// The same by rank, but none before it is within its shares.
+    served: Line<usize>,
+    parked: Line<usize>,
+    /// Foundings come last, and one after another. A slow one is repeated, and costs all the more, so a
+    /// thousand that took turns might never end.
+    bulk: Line<Option<ReachId>>,
+    solvent_bulk: Line<()>,
+    parked_reaches: u32,
     pub usage: Usage,
     /// From when bulk work may go ahead again.
     bulk_ahead_at: Instant,
@@ -117,8 +100,19 @@ pub struct Queue {
 
 impl Queue {
     pub fn new(threads: u32, now: Instant) -> Self {
-        let (entries, urgent, bulk, parked, favoured, usage) = Default::default();
-        Self { threads, entries, urgent, bulk, parked, favoured, usage, bulk_ahead_at: now }
+        let (entries, urgent, served, parked, bulk, solvent_bulk, usage) = Default::default();
+        Self {
+            threads,
+            entries,
+            urgent,
+            served,
+            parked,
+            bulk,
+            solvent_bulk,
+            parked_reaches: 0,
+            usage,
+            bulk_ahead_at: now,
+        }
     }
 
     /// A new reach, which gets no turn before [`Queue::put_back`].
@@ -153,21 +147,25 @@ impl Queue {
         }
     }
 
-    /// Puts these reaches in this order.
-    pub fn rank(&mut self, ranked: impl Iterator<Item = Id>, favoured: usize) {
-        self.favoured = favoured;
-        ranked.enumerate().for_each(|(rank, id)| self.entries[id].rank = rank);
+    /// Reaches of one rank go oldest first, which makes the fewest late while there is room.
+    pub fn rank(&mut self, id: Id, rank: usize) {
+        let entry = &self.entries[id];
+        let is_waiting = !entry.is_running;
+        if entry.rank != rank {
+            self.set_waiting(id, false);
+            self.entries[id].rank = rank;
+            self.set_waiting(id, is_waiting);
+        }
     }
 
-    /// The served reaches that are within their shares, and have waited for a thread since then.
-    pub fn waiting_since(&self, since: Instant) -> impl Iterator<Item = Id> {
-        self.urgent.solvent.range(..=(since, Id::MAX)).map(|(_, id)| *id)
+    /// How many served reaches are within their shares, and have waited for a thread since then.
+    pub fn count_waiting_since(&self, since: Instant) -> usize {
+        self.served.count_due(since)
     }
 
     /// From when [`Queue::take`] will give a turn.
     pub fn next_at(&self) -> Option<Instant> {
-        let firsts = [&self.urgent, &self.bulk].map(|line| line.all.first().map(|(at, _)| *at));
-        firsts.into_iter().flatten().min()
+        [self.urgent.next_at(), self.bulk.next_at()].into_iter().flatten().min()
     }
 
     /// The next turn. The reach gets no other before [`Queue::finish`].
@@ -188,40 +186,23 @@ impl Queue {
 
     /// Whose turn it is, whether for bulk work, and whether it is within its shares. A reach that has spent
     /// those gets only time that no other needs for an epoch.
-    fn choose(&self, now: Instant) -> Option<(Id, bool, bool)> {
-        let bulk_ahead = first_due(&self.bulk.solvent, now).filter(|_| self.bulk_ahead_at <= now);
-        let next =
-            self.waiting_since(now).min_by_key(|id| self.entries[*id].rank.min(self.favoured));
-        let candidates = [
-            (bulk_ahead, true, true),
-            (next, false, true),
-            (next.is_none().then(|| self.next_of_the_rest(now)).flatten(), false, false),
-        ];
-        let first = candidates.into_iter().find_map(|(id, bulk, ahead)| Some((id?, bulk, ahead)));
-        first.or_else(|| Some((self.next_in_spare_time(now)?, true, false)))
-    }
-
-    /// Parked reaches go by rank while within their shares. If they all waited alike, their peers would give up on
-    /// each of them, and dial again without end.
-    fn next_of_the_rest(&self, now: Instant) -> Option<Id> {
-        let due = self.urgent.all.range(..=(now, Id::MAX)).map(|(_, id)| *id);
-        due.min_by_key(|id| match &self.entries[*id] {
-            entry if entry.solvent_at <= now => entry.rank,
-            _ => usize::MAX,
-        })
-    }
-
-    /// Foundings come last, and one after another. A slow one is repeated, and costs all the more, so a
-    /// thousand that took turns might never end.
-    fn next_in_spare_time(&self, now: Instant) -> Option<Id> {
-        let due = self.bulk.all.range(..=(now, Id::MAX)).map(|(_, id)| *id);
-        due.min_by_key(|id| self.entries[*id].needs.founding)
+    ///
+    /// Parked reaches go by rank too. If they all waited alike, their peers would give up on each of them, and
+    /// dial again without end.
+    fn choose(&mut self, now: Instant) -> Option<(Id, bool, bool)> {
+        let bulk_ahead = self.solvent_bulk.first_due(now).filter(|_| self.bulk_ahead_at <= now);
+        let turn = |id: Option<Id>, is_bulk, is_ahead| Some((id?, is_bulk, is_ahead));
+        turn(bulk_ahead, true, true)
+            .or_else(|| turn(self.served.first_due(now), false, true))
+            .or_else(|| turn(self.parked.first_due(now), false, false))
+            .or_else(|| turn(self.urgent.first_due(now), false, false))
+            .or_else(|| turn(self.bulk.first_due(now), true, false))
     }
 
     /// Ends a turn that took so long by the wall clock, which also counts a processor that is shared.
     pub fn finish(&mut self, id: Id, turn: Turn, took: Duration, mut needs: Needs, now: Instant) {
         let took = took.min(LONGEST_TURN);
-        let price = took * (self.entries.len() as u32 - self.parked) / (self.threads * SHARES);
+        let price = took * (self.entries.len() as u32 - self.parked_reaches) / (self.threads * SHARES);
         let pay = |at: &mut Instant| *at = now.checked_sub(SAVINGS).unwrap_or(now).max(*at) + price;
         let entry = &mut self.entries[id];
         if turn.is_paid && turn.is_bulk {
@@ -231,8 +212,8 @@ impl Queue {
         } else if turn.is_paid {
             pay(&mut entry.solvent_at);
         }
-        self.parked += u32::from(needs.standing == Standing::Parked);
-        self.parked -= u32::from(entry.needs.standing == Standing::Parked);
+        self.parked_reaches += u32::from(needs.standing == Standing::Parked);
+        self.parked_reaches -= u32::from(entry.needs.standing == Standing::Parked);
         // Work that is left over joins the end of its line. Bulk work that had no part keeps its place.
         let since = entry.needs.bulk_at.filter(|_| !turn.may_do_bulk).map_or(now, |at| at.min(now));
         needs.bulk_at = needs.bulk_at.map(|at| if at <= now { since } else { at });
@@ -253,16 +234,17 @@ impl Queue {
         let entry = &mut self.entries[id];
         entry.is_running = !is_waiting;
         let Needs { urgent_at, mut bulk_at, founding, standing, .. } = entry.needs;
-        match founding {
-            Some(_) => bulk_at = Some(bulk_at.map_or(urgent_at, |at| at.min(urgent_at))),
-            // Its peers may be dialling it in a crowd, which must cost no served reach its epoch.
-            None if standing == Standing::Parked => {
-                set_member(&mut self.urgent.all, (urgent_at, id), is_waiting)
-            }
-            None => self.urgent.set(id, urgent_at, entry.solvent_at, is_waiting),
+        if founding.is_some() {
+            bulk_at = Some(bulk_at.map_or(urgent_at, |at| at.min(urgent_at)));
+        } else {
+            // A parked reach's peers may be dialling it in a crowd, which must cost no served reach its epoch.
+            let line = if standing == Standing::Parked { &mut self.parked } else { &mut self.served };
+            line.set(id, urgent_at.max(entry.solvent_at), entry.rank, is_waiting);
+            self.urgent.set(id, urgent_at, (), is_waiting);
         }
         if let Some(at) = bulk_at {
-            self.bulk.set(id, at, entry.bulk_solvent_at, is_waiting);
+            self.bulk.set(id, at, founding, is_waiting);
+            self.solvent_bulk.set(id, at.max(entry.bulk_solvent_at), (), is_waiting);
         }
     }
 }

@@ -163,7 +163,9 @@ impl Model {
 #[test]
 fn l1_at_twice_their_capacity_witnesses_sign_the_first_reaches_before_anything_is_parked() {
     let mut model = Model::new([2 * FULL_STEP_MS; 4]);
-    model.witnesses.iter_mut().for_each(|it| it.queue.rank((0..REACHES).map(ranked), REACHES));
+    for witness in &mut model.witnesses {
+        (0..REACHES).for_each(|rank| witness.queue.rank(ranked(rank), rank));
+    }
     model.run_through(6);
     for id in (0..REACHES * 2 / 5).map(ranked) {
         assert_eq!(model.percent_signed(id..id + 1, 2..7), 100);
