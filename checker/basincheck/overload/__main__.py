@@ -77,11 +77,13 @@ class Run:
         options, machine = self._options, self.machine
         self._wait(options.warm_up)
         calm = self._watch("calm", options.calm_epochs).used
+        if options.power_cut:
+            self._log("kill", machine.kill_some_stations())
+            self._kill_a_witness()
+            with machine.short(calm, options.busy):
+                self._watch("after the power cut", options.epochs, options.busy)
         if options.dead_witness:
-            self._log("kill", [DEAD_WITNESS])
-            kill_and_wait(
-                [pid for it, pid in machine.running(WITNESS).items() if it == DEAD_WITNESS]
-            )
+            self._kill_a_witness()
             calm = self._watch(f"{DEAD_WITNESS} dead", options.calm_epochs).used
         for times in options.times:
             with machine.short(calm, times):
@@ -98,6 +100,11 @@ class Run:
                 self._log("resume", stations)
                 self._watch("the stations' return", options.recovery_epochs, options.busy)
         self._wait(1.5)
+
+    def _kill_a_witness(self) -> None:
+        self._log("kill", [DEAD_WITNESS])
+        running = self.machine.running(WITNESS)
+        kill_and_wait([pid for it, pid in running.items() if it == DEAD_WITNESS])
 
     def _log(self, action: str, names: list[str]) -> None:
         """Another machine may do its part a little earlier or later."""

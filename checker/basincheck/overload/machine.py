@@ -45,7 +45,7 @@ class Used:
 class Machine:
     def __init__(self, basin: Basin, options: argparse.Namespace) -> None:
         self._basin, self._options = basin, options
-        self._loads: list[subprocess.Popen] = []
+        self._loads: dict[int, subprocess.Popen] = {}
         self._load = [str(options.bin / "basin-load")]
         self._where = [str(basin.directory), f"--liars={basin.directory / 'strategies.json'}"]
         subprocess.run([*self._load, "manifest", *self._where], check=True)
@@ -82,17 +82,25 @@ class Machine:
                 share = [f"--part={part}", f"--parts={parts}", *host]
                 with open(self._basin.directory / f"stations-{part}.log", "ab") as log:
                     argv = [*self._load, "stations", *self._where, *share]
-                    self._loads.append(subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=log))
+                    self._loads[part] = subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=log)
 
     def check_stations(self) -> None:
-        for part, load in enumerate(self._loads):
+        for part, load in self._loads.items():
             if load.poll() is not None:
                 log = (self._basin.directory / f"stations-{part}.log").read_text()
                 raise RigError(f"a process of stations has ended: {log[-1000:]}")
 
+    def kill_some_stations(self) -> list[str]:
+        """Those of the first process. They are dealt out in turn, so every reach loses as many."""
+        names = [it.name for it in self.own(STATION)[:: len(self._loads)]]
+        load = self._loads.pop(0)
+        load.kill()
+        load.wait()
+        return names
+
     def signal_stations(self, number: signal.Signals) -> None:
         self.check_stations()
-        for load in self._loads:
+        for load in self._loads.values():
             load.send_signal(number)
 
     def used(self, asks_witnesses: bool) -> Used:
@@ -100,9 +108,9 @@ class Machine:
         at_ms, pids = now_ms(), self.running(WITNESS) | self.running(RELAY)
         cpu = {name: cpu_ms(pid) for name, pid in pids.items()}
         self.signal_stations(signal.SIGHUP)
-        cpu[STATION] = sum(cpu_ms(load.pid) for load in self._loads)
+        cpu[STATION] = sum(cpu_ms(load.pid) for load in self._loads.values())
         stations: dict[str, Counter[str]] = defaultdict(Counter)
-        for load in self._loads:
+        for load in self._loads.values():
             assert load.stdout
             for reach, metrics in json.loads(load.stdout.readline()).items():
                 stations[reach].update(metrics)

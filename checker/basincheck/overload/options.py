@@ -42,6 +42,7 @@ def parse_options() -> argparse.Namespace:
     add = parser.add_argument_group("the run, in this order").add_argument
     add("--warm-up", type=int, default=4, help="epochs after the last key [4]")
     add("--calm-epochs", type=int, default=4, help="in which the witnesses' need is measured [4]")
+    add("--power-cut", action="store_true", help="kill w1 and a process of stations, at --busy")
     add("--dead-witness", action="store_true", help="kill w1, and measure the need again")
     add("--times", type=float, nargs="*", default=[2], help="overloads: need over supply [2]")
     add("--short-of", choices=("cpu", "link", "disk"), default="cpu", help="each takes root [cpu]")
@@ -75,6 +76,8 @@ def parse_options() -> argparse.Namespace:
         parser.error("--lay-out and --host need --keep")
     if options.host and options.short_of == "link":
         parser.error("--short-of link changes the firewall, so it runs on one machine's loopback")
+    if options.power_cut and (options.host or options.dead_witness):
+        parser.error("--power-cut goes with neither --host nor --dead-witness")
     groups = -(-options.reaches // options.group_size)
     given = bool(options.station_hosts), len(options.witness_hosts), len(options.relay_hosts)
     if any(given) and given != (True, groups * options.witnesses, groups):
