@@ -1,5 +1,6 @@
 //! What a daemon owes the operating system: logs, signals, a data directory and a pid file.
 
+mod limits;
 mod logging;
 mod original;
 
@@ -19,6 +20,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::low_level::pipe;
 
+pub(crate) use self::limits::allowed_cores;
+pub use self::limits::control_groups;
 pub use self::logging::{flush_log, note, start_logging};
 pub(crate) use self::original::exit_if_a_copy;
 use crate::files;

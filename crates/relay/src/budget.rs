@@ -90,19 +90,13 @@ pub fn restart_if_address_space_is_limited() -> std::io::Result<()> {
 
 /// The machine's memory, or less if this process's control group or one above it says so.
 fn system_limit(root: &Path) -> Option<u64> {
-    let read = |path: &Path| fs::read_to_string(root.join(path)).unwrap_or_default();
-    let meminfo = read("proc/meminfo".as_ref());
+    let read = |path: &Path| fs::read_to_string(path).unwrap_or_default();
+    let meminfo = read(&root.join("proc/meminfo"));
     let total_kib = meminfo.split_whitespace().skip_while(|it| *it != "MemTotal:").nth(1);
     let mut limits = Vec::from_iter(total_kib.and_then(|it| Some(it.parse::<u64>().ok()? << 10)));
-    for line in read("proc/self/cgroup".as_ref()).lines() {
-        let (mount, file, group) = match Vec::from_iter(line.splitn(3, ':'))[..] {
-            [_, "", group] => ("sys/fs/cgroup", "memory.max", group),
-            [_, "memory", group] => ("sys/fs/cgroup/memory", "memory.limit_in_bytes", group),
-            _ => continue,
-        };
-        for group in Path::new(group.trim_start_matches('/')).ancestors() {
-            limits.extend(read(&Path::new(mount).join(group).join(file)).trim().parse::<u64>());
-        }
+    for group in basin_node::control_groups(root, "memory") {
+        let files = ["memory.max", "memory.limit_in_bytes"].map(|it| read(&group.join(it)));
+        limits.extend(files.iter().filter_map(|it| it.trim().parse::<u64>().ok()));
     }
     limits.into_iter().min()
 }

@@ -26,12 +26,14 @@ use self::order::{Claim, Service};
 pub use self::seat::{Delays, Seat};
 use crate::mail::Ringer;
 use crate::pool::{Id, Scheduler};
-use crate::{WitnessConfig, clock, lock};
+use crate::{WitnessConfig, clock, lock, process};
 
 const REVIEWS_IN_A_PERIOD: u32 = 4;
 /// With no more reaches than this, a delay says too little of the load.
 const FEW_REACHES: usize = 4;
 const LEAST_PLACES: f64 = 2.0;
+/// A reach is stuck after so many late epochs in a row.
+const STUCK_EPOCHS: u32 = 3;
 /// Threads that are at work for this part of the time have no rest. Bulk work may take an eighth besides (L1).
 const RESTLESS: f64 = 0.8;
 /// Any machine has delays of this length, however small Δ is.
@@ -66,7 +68,8 @@ struct State {
 struct Entry {
     id: Id,
     is_in_flood: bool,
-    is_stuck: bool,
+    /// In a row, of those in which it was served.
+    late_epochs: u32,
     is_parked: bool,
     ruling: Arc<Mutex<Ruling>>,
     ringer: Ringer,
@@ -110,7 +113,7 @@ impl Parking {
         let claim = |(reach, entry): (&ReachId, &Entry)| match entry.is_in_flood {
             true => (Claim::Flood, *reach),
             false if self.feeding_dams.contains(reach) => (Claim::Dam, *reach),
-            false if entry.is_stuck => (Claim::Stuck, *reach),
+            false if entry.late_epochs >= STUCK_EPOCHS => (Claim::Stuck(entry.late_epochs), *reach),
             false => (Claim::None, *reach),
         };
         let mut reaches = Vec::from_iter(state.reaches.iter().map(claim));
@@ -124,12 +127,17 @@ impl Parking {
         state.tell_the_operator((always < reaches.len()).then_some(short_of));
 
         let claims = reaches.partition_point(|it| it.0 < Claim::None).min(always);
-        // Those that are not always served are in a turn, or have still to say that they are parked.
-        let ranked = [&reaches[..claims], &reaches[always..], &reaches[claims..always]];
-        let favoured =
-            if kept_waiting > 0 || state.cpu.stays_behind() { reaches.len() } else { claims };
-        let ids = ranked.into_iter().flatten().map(|it| state.reaches[&it.1].id);
-        scheduler.rank(ids.enumerate().map(|(rank, id)| (id, rank.min(favoured))));
+        let is_behind = kept_waiting > 0 || state.cpu.stays_behind();
+        scheduler.rank(reaches.iter().enumerate().map(|(at, (_, reach))| {
+            let Entry { id, late_epochs, .. } = state.reaches[reach];
+            // Those that are not always served are in a turn, or have still to say that they are parked.
+            let class = match at {
+                _ if at < claims => 0,
+                _ if at >= always => 1,
+                _ => 2 + late_epochs as usize,
+            };
+            (id, class * reaches.len() + if is_behind || at < claims { at } else { 0 })
+        }));
         for (at, (_, reach)) in reaches.iter().enumerate() {
             let (entry, service) =
                 (&state.reaches[reach], if at < always { Service::Always } else { rest });
@@ -148,15 +156,19 @@ impl State {
         let Some((then, used_before)) = before.filter(|_| !self.reaches.is_empty()) else { return };
         let passed = now - then;
         let served = self.reaches.values().filter(|it| !it.is_parked).count();
-        let busy_threads = usage.busy.div_duration_f64(passed);
-        let is_restless = busy_threads > RESTLESS * f64::from(scheduler.threads);
+        let busy = usage.busy.div_duration_f64(passed) / f64::from(scheduler.threads);
+        let cores = used.saturating_sub(used_before).div_duration_f64(passed);
+        let allowed_cores = process::allowed_cores();
+        let is_restless = busy > RESTLESS;
         let load = Load {
             is_behind: kept_waiting > 0 || is_restless && usage.mean_wait() > self.wait_limit(),
-            cores: used.saturating_sub(used_before).div_duration_f64(passed),
-            busy_threads,
+            cores,
+            allowed_cores,
+            busy,
             kept_up: served.saturating_sub(kept_waiting) as f64,
+            kept_waiting,
         };
-        debug!(?load, "measured the load");
+        debug!(?load, wait = ?usage.mean_wait(), "measured the load");
         // A witness that was itself stopped has learned nothing of its load.
         if passed < self.period.max(Duration::from_secs(1)) {
             self.cpu.review(load, self.reaches.len());

@@ -19,8 +19,9 @@ pub enum Claim {
     Flood,
     Dam,
     None,
-    /// It has been served and has not signed, so its place would do another more good.
-    Stuck,
+    /// It has been served and has not signed, so its place would do another more good. It has been late for
+    /// so many epochs, and one that only an overload made late has fewer than those that brought the overload about.
+    Stuck(u32),
 }
 
 /// How much of the time a witness serves a reach.
@@ -51,10 +52,14 @@ pub fn assign(places: f64, reaches: &mut [(Claim, ReachId)]) -> (usize, Service)
     if places >= all {
         return (reaches.len(), Service::Always);
     }
-    let for_every_turn = (all - places) * TURN_EPOCHS as f64 / (CYCLE_EPOCHS - TURN_EPOCHS) as f64;
+    let turns_of = |parked: f64| parked * TURN_EPOCHS as f64 / (CYCLE_EPOCHS - TURN_EPOCHS) as f64;
+    let for_every_turn = turns_of(all - places);
     // Waking a reach costs more than an epoch does, so the deeper the overload, the less goes to turns.
-    let spare = (places - first as f64).min(places * places / all).max(places * LEAST_FOR_TURNS);
-    let for_turns = spare.min(for_every_turn);
+    let spare = (places - first as f64).min(places * places / all);
+    // The turns of stuck reaches take no place from one that can sign, unless as many of those need turns too.
+    let signing = reaches.partition_point(|it| it.0 <= Claim::None) as f64;
+    let spare = spare.min(turns_of(2.0 * (signing - places)).max(places - signing));
+    let for_turns = spare.max(places * LEAST_FOR_TURNS).min(for_every_turn);
     let share = for_turns / for_every_turn * f64::from(u16::MAX);
     ((places - for_turns + 1e-6) as usize, Service::InTurns(share as u16))
 }

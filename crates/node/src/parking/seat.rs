@@ -9,7 +9,7 @@ use basin_reading::warning::Means;
 use basin_reading::{Epoch, ReachId, Schedule};
 
 use super::order::Service;
-use super::{Entry, Parking, Ruling, Sample};
+use super::{Entry, Parking, Ruling, STUCK_EPOCHS, Sample};
 use crate::lock;
 use crate::mail::Ringer;
 use crate::pool::Id;
@@ -17,8 +17,8 @@ use crate::pool::Id;
 /// A parked reach looks so many epochs ahead for its turn. It then has a turn on a thread anyway.
 const LOOK_AHEAD_EPOCHS: u64 = 12;
 
-/// A reach is stuck after so many late epochs in a row.
-const STUCK_EPOCHS: u32 = 3;
+/// Stuck reaches that went on counting would take each other's places without end.
+const MOST_LATE_EPOCHS: u32 = 2 * STUCK_EPOCHS;
 
 /// A served reach's own, as of the middle of an epoch.
 #[derive(Clone, Copy)]
@@ -90,18 +90,21 @@ impl Seat {
         // The epoch before a waking was parked.
         let has_woken = std::mem::replace(&mut self.has_woken, is_on_time.is_none());
         let is_on_time = is_on_time.filter(|it| *it || !has_woken);
-        self.late_epochs = is_on_time
-            .map_or(self.late_epochs, |it| if it { 0 } else { self.late_epochs.saturating_add(1) });
-        let (id, is_stuck) = (self.id, self.late_epochs >= STUCK_EPOCHS);
+        self.late_epochs = match is_on_time {
+            Some(true) => 0,
+            Some(false) => MOST_LATE_EPOCHS.min(self.late_epochs + 1),
+            None => self.late_epochs,
+        };
+        let (id, late_epochs) = (self.id, self.late_epochs);
         let (ruling, ringer) = (Arc::clone(&self.ruling), self.ringer.clone());
         self.is_in_flood = is_in_flood;
         let mut state = lock(&self.parking.state);
         (state.period, state.delta) = (Duration::from_millis(self.schedule.period_ms), delta);
-        let entry = Entry { id, is_in_flood, is_stuck, is_parked, ruling, ringer };
+        let entry = Entry { id, is_in_flood, late_epochs, is_parked, ruling, ringer };
         state.reaches.insert(self.reach, entry);
         if !is_parked {
             // A stuck reach, or a dark one, would be late at any load.
-            let is_on_time = is_on_time.filter(|it| *it || !is_stuck && !is_dark);
+            let is_on_time = is_on_time.filter(|it| *it || late_epochs < STUCK_EPOCHS && !is_dark);
             state.samples.push(Sample { delays, is_on_time });
         }
     }

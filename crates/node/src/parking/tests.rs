@@ -69,10 +69,18 @@ fn l3_no_reach_starves_however_deep_the_overload() {
 
 #[test]
 fn l3_a_reach_that_cannot_sign_keeps_no_place_from_one_that_can() {
-    let claim = |number: u16| if number.is_multiple_of(2) { Claim::Stuck } else { Claim::None };
+    let claim = |number: u16| if number.is_multiple_of(2) { Claim::Stuck(3) } else { Claim::None };
     let mut reaches = Vec::from_iter((1..=200).map(|it| (claim(it), ReachId(it))));
-    let always = assign(115.0, &mut reaches).0;
+    let always = assign(106.0, &mut reaches).0;
     assert!(always >= 100 && reaches[..100].iter().all(|it| it.0 == Claim::None));
+}
+
+#[test]
+fn l3_a_reach_that_an_overload_made_late_is_served_before_those_that_were_stuck_first() {
+    let claim = |number: u16| Claim::Stuck(if number.is_multiple_of(2) { 4 } else { 3 });
+    let mut reaches = Vec::from_iter((1..=200).map(|it| (claim(it), ReachId(it))));
+    assign(100.0, &mut reaches);
+    assert!(reaches[..100].iter().all(|it| it.0 == Claim::Stuck(3)));
 }
 
 const REACHES: f64 = 1000.0;
@@ -80,10 +88,13 @@ const REACHES: f64 = 1000.0;
 /// A witness of eight threads, a quarter of a period at a time. Work is counted in cores for that long.
 struct Witness {
     cpu: Cpu,
-    /// The cores that a served reach takes. Waking it takes as much as an epoch, and so does parking it.
+    /// The cores that a served reach takes.
     cost: f64,
     /// Under a quota, threads run at full speed until it is used up. Otherwise each is slow.
     has_a_quota: bool,
+    shows_its_quota: bool,
+    /// In epochs, beyond the epoch itself.
+    waking: f64,
     served: f64,
     backlog: f64,
 }
@@ -91,7 +102,15 @@ struct Witness {
 impl Witness {
     fn in_calm(has_a_quota: bool) -> Self {
         let (cpu, cost) = (Cpu::default(), 0.004);
-        let mut witness = Self { cpu, cost, has_a_quota, served: REACHES, backlog: 0.0 };
+        let mut witness = Self {
+            cpu,
+            cost,
+            has_a_quota,
+            shows_its_quota: has_a_quota,
+            waking: 2.0,
+            served: REACHES,
+            backlog: 0.0,
+        };
         witness.run(8.0, 10);
         witness
     }
@@ -102,16 +121,18 @@ impl Witness {
         let served = wanted.min(self.served + REACHES / 4.0);
         let changed = (served - self.served).max((self.served - served) / 8.0);
         let parked = (REACHES - served) / 200.0;
-        self.backlog += self.cost * (served + parked + 2.0 * changed);
+        self.backlog += self.cost * (served + parked + self.waking * changed);
         let cores = self.backlog.min(supply);
         // What has waited for a period is void.
         (self.served, self.backlog) = (served, (self.backlog - cores).min(4.0 * supply));
         let is_behind = self.backlog > 0.0;
         let kept_up =
             served.min(0.95 * supply / self.cost).max(if is_behind { 0.0 } else { served });
-        let busy_threads =
-            if self.has_a_quota && !is_behind { cores } else { 8.0 * cores / supply };
-        self.cpu.review(Load { is_behind, cores, busy_threads, kept_up }, REACHES as usize);
+        let allowed_cores = if self.shows_its_quota { supply } else { 8.0 };
+        let busy = cores / if self.has_a_quota && !is_behind { 8.0 } else { supply };
+        let kept_waiting = (served - kept_up) as usize;
+        let load = Load { is_behind, cores, allowed_cores, busy, kept_up, kept_waiting };
+        self.cpu.review(load, REACHES as usize);
         kept_up
     }
 
@@ -138,9 +159,66 @@ fn l3_four_fifths_of_the_cpu_go_to_timely_epochs_and_all_are_served_once_the_cor
             "{times}, {has_a_quota}: {kept_up:?}"
         );
         assert!(witness.served < 1.1 * REACHES / times);
-        witness.run(8.0, if has_a_quota || times < 2.0 { 16 } else { 1 });
+        witness.run(8.0, 2);
         assert_eq!(witness.cpu.places(), None, "{times}, {has_a_quota}");
     }
+}
+
+#[test]
+fn l3_a_quota_that_the_system_does_not_show_misleads_a_witness_only_once() {
+    for times in [1.2, 2.0, 10.0] {
+        let mut witness = Witness { shows_its_quota: false, ..Witness::in_calm(true) };
+        let kept_up = witness.run(4.0 / times, 60);
+        assert!(mean(&kept_up[12..]) > 0.8 * REACHES / times, "{times}: {kept_up:?}");
+        witness.run(8.0, 16);
+        assert_eq!(witness.cpu.places(), None, "{times}");
+    }
+}
+
+/// What real witnesses spend, in served epochs: on a waking, beyond its epochs, and on a parked epoch.
+const MEASURED_WAKING: f64 = 4.4;
+const MEASURED_PARKED: f64 = 0.04;
+
+/// The periods from the end of an overload until all keep up, on a witness that is then 75% busy.
+fn periods_to_return() -> usize {
+    let mut witness = Witness { waking: MEASURED_WAKING, ..Witness::in_calm(true) };
+    witness.run(2.0, 20);
+    let kept_up = witness.run(4.0 / 0.75, 30);
+    assert!(kept_up.is_sorted(), "it fell back: {kept_up:?}");
+    kept_up.iter().take_while(|it| **it < REACHES).count()
+}
+
+#[test]
+fn l3_a_busy_witness_wakes_its_reaches_no_faster_than_it_can_serve_them() {
+    assert!(periods_to_return() <= 8, "{}", periods_to_return());
+}
+
+#[test]
+#[should_panic(expected = "the return is slow")]
+fn known_issue_a_busy_witness_serves_every_reach_within_two_epochs_of_an_overloads_end() {
+    assert!(periods_to_return() <= 2, "the return is slow");
+}
+
+/// With the best places that fit, and every served epoch on time, so that no rule for the places could do better.
+fn best_part_of_the_capacity_on_time(times: f64) -> f64 {
+    let on_time = |places: u32| {
+        let epochs = (0..=176).map(|it| served(places.into(), basin(200, false, false), it));
+        let epochs = Vec::from_iter(epochs);
+        let mean = |count: fn(&[BTreeSet<ReachId>]) -> usize| {
+            epochs.windows(2).map(count).sum::<usize>() as f64 / 176.0
+        };
+        let (served, woken) = (mean(|it| it[1].len()), mean(|it| it[1].difference(&it[0]).count()));
+        let spent = served + MEASURED_WAKING * woken + MEASURED_PARKED * (200.0 - served);
+        (spent <= 200.0 / times).then_some(served * times / 200.0)
+    };
+    (2..200).map_while(on_time).fold(0.0, f64::max)
+}
+
+#[test]
+#[should_panic(expected = "turns and parked reaches take too much")]
+fn known_issue_four_fifths_of_the_capacity_are_on_time_beside_the_turns_and_their_wakings() {
+    let parts = [2.0, 10.0].map(best_part_of_the_capacity_on_time);
+    assert!(parts.iter().all(|it| *it >= 0.8), "turns and parked reaches take too much: {parts:?}");
 }
 
 #[test]
@@ -167,12 +245,43 @@ fn l3_the_places_follow_what_an_epoch_costs() {
 #[test]
 fn l3_a_witness_with_room_parks_nothing_for_a_burst_or_a_pause() {
     let mut witness = Witness::in_calm(false);
-    let paused = Load { is_behind: true, cores: 0.1, busy_threads: 8.0, kept_up: 0.0 };
+    let paused = Load {
+        is_behind: true,
+        cores: 0.1,
+        allowed_cores: 8.0,
+        busy: 1.0,
+        kept_up: 0.0,
+        kept_waiting: 1000,
+    };
     witness.cpu.review(paused, REACHES as usize);
     witness.backlog = 32.0;
     for _ in 0..40 {
         witness.step(8.0);
         assert_eq!(witness.cpu.places(), None);
+    }
+}
+
+#[test]
+fn l3_a_backlog_that_lasts_is_parked_before_the_stations_hang_up_and_one_that_shrinks_is_not() {
+    for (waiting, parks) in
+        [([40, 60, 150], true), ([150, 160, 150], true), ([150, 200, 120], false)]
+    {
+        let mut cpu = Witness::in_calm(false).cpu;
+        for kept_waiting in waiting {
+            assert_eq!(cpu.places(), None);
+            let (kept_up, allowed_cores) = (REACHES - kept_waiting as f64, 8.0);
+            let load = Load {
+                is_behind: true,
+                cores: 8.0,
+                allowed_cores,
+                busy: 1.0,
+                kept_up,
+                kept_waiting,
+            };
+            cpu.review(load, REACHES as usize);
+        }
+        assert_eq!(cpu.places().is_some_and(|it| (700.0..850.0).contains(&it)), parks);
+        assert_eq!(cpu.places().is_some(), parks);
     }
 }
 

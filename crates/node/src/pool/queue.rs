@@ -202,7 +202,8 @@ impl Queue {
     /// Ends a turn that took so long by the wall clock, which also counts a processor that is shared.
     pub fn finish(&mut self, id: Id, turn: Turn, took: Duration, mut needs: Needs, now: Instant) {
         let took = took.min(LONGEST_TURN);
-        let price = took * (self.entries.len() as u32 - self.parked_reaches) / (self.threads * SHARES);
+        let price =
+            took * (self.entries.len() as u32 - self.parked_reaches) / (self.threads * SHARES);
         let pay = |at: &mut Instant| *at = now.checked_sub(SAVINGS).unwrap_or(now).max(*at) + price;
         let entry = &mut self.entries[id];
         if turn.is_paid && turn.is_bulk {
@@ -238,7 +239,8 @@ impl Queue {
             bulk_at = Some(bulk_at.map_or(urgent_at, |at| at.min(urgent_at)));
         } else {
             // A parked reach's peers may be dialling it in a crowd, which must cost no served reach its epoch.
-            let line = if standing == Standing::Parked { &mut self.parked } else { &mut self.served };
+            let line =
+                if standing == Standing::Parked { &mut self.parked } else { &mut self.served };
             line.set(id, urgent_at.max(entry.solvent_at), entry.rank, is_waiting);
             self.urgent.set(id, urgent_at, (), is_waiting);
         }
