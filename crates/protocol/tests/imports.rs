@@ -19,9 +19,7 @@ fn listed_modules() -> Vec<String> {
 fn sources(directory: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     let is_for_tests = |path: &PathBuf| {
-        path.to_string_lossy().ends_with("tests.rs")
-            || path.ends_with("tests")
-            || path.ends_with("fixture")
+        path.with_extension("").to_string_lossy().ends_with("tests") || path.ends_with("fixture")
     };
     let files = |path: PathBuf| match path.is_dir() {
         true => sources(&path),
