@@ -300,6 +300,15 @@ fn c5_two_old_disks_settle_no_record_in_a_slot_that_few_stations_know() {
     assert_the_hidden_result_stands(Loss::PutBack);
 }
 
+/// Only their marks show that the disks are old, and their keepers wrongly vouch for them.
+#[test]
+fn c5_the_marks_of_two_old_disks_outweigh_their_keepers_word() {
+    let (mut world, _) = result_hidden_from(Loss::PutBack, Backup::AfterThePlan);
+    [10, 11, 13].into_iter().for_each(|id| world.vouch_for(id));
+    world.run_epochs(12);
+    assert_eq!(world.history.fork, None, "two records are settled in one slot");
+}
+
 /// Nothing shows that the snapshots are old.
 #[test]
 fn c7_two_witnesses_that_are_put_back_with_their_marks_do_not_fork_the_log() {
