@@ -213,7 +213,12 @@ fn c6_a_witness_that_comes_late_learns_at_once_that_days_are_undecided() {
     world.crash(5);
     world.start(8);
     (0..5).for_each(|id| world.set_gauge(id, |_| Some(3000)));
-    assert_signs_again_in_time(&mut world);
+    // The others' next round on those days would tell it too, but that is seconds away.
+    let knows = |world: &World| world.node(8).disk.is_undecided(outage.start + 1);
+    let last = world.epoch() + GRACE_EPOCHS;
+    assert!(world.run_until(1000, knows), "it has not asked");
+    world.run_to_ms(world.charter.schedule.tick_ms(last + 1));
+    assert!(world.level_mm(last).is_some(), "it does not sign again in time");
 }
 
 /// The power fails when only the last witness has locked a level. Then the other witnesses start.
