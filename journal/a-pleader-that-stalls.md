@@ -14,3 +14,6 @@ With the second change, `k2_pleading_liars_make_no_epoch_late_on_shared_processo
 So that test passes today against a weaker gang than it names, and the costs that were measured among `plead` liars may be too low.
 
 The change is not in, because the test's limit should be met and not moved. A sharing is about 7,000 messages among five witnesses and 30 stations. Most are offers, requests and receipts for small posts, which could be sent at once.
+
+**The test** is `known_issue_pleaders_go_on_forcing_sharings_after_one_is_convicted`. With seed 0, 30 stations and the liars in the first seats, the gang stalls on cellular links when no witness lies.
+On local links, or beside a lying witness, it forced four or five sharings in 16 epochs.

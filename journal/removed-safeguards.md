@@ -58,3 +58,18 @@ No rule proved to be useless. Seven entries name an attack again, and each attac
 | `k5-shares-by-name` | The stations still get shares, from a sharing that comes two slots later. So the rule saves time there, and not the key | A unit test |
 
 **Wrong guesses.** For the receipts, we first thought that the bad dealing was not among the 16 oldest, and then that witnesses forget early receipts. A trace of the messages showed the one late receipt.
+
+## A run on `ba0b8a80`
+
+Of 507 removals, 411 were tried in an hour on four busy cores, and 407 made their test fail. A removal took about 10 s with a unit test, and 45 s with an attack.
+To save time the tests were not first run on the whole source, since CI had just passed them on that commit.
+The other 96 were not tried. They are nearly all of those whose tests lie outside `protocol` and `adversary`, and about ten attacks.
+
+No rule proved to be useless. Each of these four tests now passes with its rule, and was seen to fail without it.
+
+| Safeguard | Why its attack passed without it | Now |
+|---|---|---|
+| `s2-restarted-signers` | The station restarted at a fixed time, and four witnesses could each ask it for a new nonce | In a new scene it restarts as it is called, and there is one witness |
+| `k2-a-plan-outlives-witness-steps` | A hopeless plan fails in 6 s, and the test allowed 50 s | It allows 20 s. The share takes 12 s with the rule, and 28 s without |
+| `c5-old-disks-are-known` | The backup was older than records that the stations knew, and nobody vouched for the witnesses | A new scene has a later backup, and keepers who vouch for it |
+| `c6-a-latecomer-asks` | The other witnesses' next round on the undecided days came after 2.6 s, and the reach signed as soon as before | The latecomer must know those days within 1 s. It takes 0.6 s |
