@@ -370,3 +370,33 @@ fn o11_a_node_that_starts_names_the_datum_before_it_has_read_its_state() {
     let path = format!("/v1/reaches/r01/epochs/{}", reading["epoch"]);
     assert_eq!(eventually("the reading", || rig.get_json("r01-s01", &path)), reading);
 }
+
+#[test]
+fn o11_a_node_that_has_left_names_a_later_datum_before_it_has_read_its_state() {
+    let rig = Rig::signing(
+        "--reaches 1 --stations 4 --witnesses 1 --relays 1 --period-ms 1000 --delta-ms 60",
+    );
+    rig.ok("swap b --out r01-s01 --in r01-s05");
+    let pins = rig.path("b/nodes/r01-s01/data/r01/pins");
+    eventually("it follows from outside", || pins.exists().then_some(()));
+    // As at a real site, no command writes later rosters beside its charter.
+    succeeded(rig.shell(
+        r#"cd b/nodes/r01-s01; cp ../../charters/r01.toml .
+        sed -i 's|"[^"]*charters/r01.toml"|"r01.toml"|' config.toml"#,
+    ));
+    rig.write("t.csv", "raw_mm,level_mm\n0,100000\n1000,101000\n");
+    let rows = String::from_iter((2..=5).map(|it| format!("calibrate,r01-s0{it},t.csv\n")));
+    rig.write("list.csv", &format!("action,name,value\nset,datum,ODN\n{rows}"));
+    rig.ok("swap b --list list.csv --without-relay relay1");
+    let latest = || rig.get_json("w1", "/v1/reaches/r01/latest");
+    let signed = eventually("the new datum", || latest().filter(|it| it["datum"] == "ODN"));
+    let path = format!("/v1/reaches/r01/epochs/{}", signed["epoch"]);
+    let held = || rig.get_json("r01-s01", &path).filter(|it| it["status"] == "signed");
+    let reading = eventually("the leaver has the reading", held);
+    assert_eq!(reading["datum"], "ODN");
+
+    rig.kill("r01-s01");
+    succeeded(rig.shell("cd b/nodes/r01-s01; rm -f identity.r01.mark; mkfifo identity.r01.mark"));
+    let _station = Stopped::spawn(rig.basin("station b/nodes/r01-s01/config.toml"));
+    assert_eq!(eventually("the reading", || rig.get_json("r01-s01", &path)), reading);
+}

@@ -68,8 +68,8 @@ impl Departed<'_> {
             self.publish_saved(served)?;
         }
         self.erase_secrets(&served.rosters)?;
-        // A closed reach has no news to follow (O16).
-        if !served.archive.is_final() {
+        // A closed reach has no news to follow (O16), but a node that had left before may lack its last readings.
+        if !served.archive.is_final() || self.plan.leavers_pins(&served.rosters).exists() {
             self.follow_from_outside(served)?;
         }
         served.archive.publish_status(Status { warnings: vec![Warning::Departed], ..outside() });
@@ -80,7 +80,10 @@ impl Departed<'_> {
     /// destroyed its identity makes one for that alone, under a key that nobody knows.
     fn publish_saved(&self, served: &Served) -> Result<()> {
         let nobody = Arc::new(Identity::from_seed(&keys::random_seed()?));
-        let (setup, _) = self.plan.opening(served, nobody).open()?;
+        let mut opening = self.plan.opening(served, nobody);
+        // Or it would put its own rosters in the place of a recovery that came after it had left (O14).
+        add_published_rosters(Arc::make_mut(&mut opening.rosters), &served.archive);
+        let (setup, _) = opening.open()?;
         driver::publish_saved((self.hooks.machine)(setup), &served.archive);
         Ok(())
     }
@@ -100,7 +103,7 @@ impl Departed<'_> {
         let (archive, mut rosters) = (served.archive.clone(), Rosters::clone(&served.rosters));
         add_published_rosters(&mut rosters, &archive);
         let key = keys::load_pin(&keys::pin_path(&self.plan.identity, archive.reach()))?;
-        let dir = self.plan.dir_of(&rosters).join("pins");
+        let dir = self.plan.leavers_pins(&rosters);
         match self.plan.backfill_bytes_per_s.map(NonZero::new) {
             Some(Some(bytes_per_s)) => archive.pace_copying(bytes_per_s),
             Some(None) => archive.limit_copying(Duration::ZERO),
