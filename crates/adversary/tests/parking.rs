@@ -217,3 +217,35 @@ fn l2_a_reach_goes_on_after_two_lying_witnesses_a_partition_and_parking() {
     world.run_epochs(4);
     assert!(world.run_epochs(3).all(|it| is_on_time(&world, it)));
 }
+
+#[test]
+fn l3_a_witness_that_restarts_after_a_crest_holds_the_flood_as_long_as_the_others() {
+    for is_away_for_the_crest in [false, true] {
+        let (mut world, witnesses) = calm_world();
+        let floods_after = |world: &mut World, epochs, watching: &[NodeId]| {
+            for _ in 0..epochs {
+                world.run_to_ms(world.charter.schedule.deadline_ms(world.epoch()));
+                world.run_for_ms(world.plan.period_ms / 2);
+                watching.iter().for_each(|id| world.give_vitals(*id));
+            }
+            Vec::from_iter(watching.iter().map(|id| world.outlook(*id).is_in_flood))
+        };
+        let pair = &witnesses[..2];
+        assert_eq!(floods_after(&mut world, 2, pair), [false; 2]);
+        let present = &pair[usize::from(is_away_for_the_crest)..];
+        if is_away_for_the_crest {
+            world.crash(pair[0]);
+        }
+        for level_mm in [1300, 1000] {
+            set_gauges(&mut world, 0..7, level_mm);
+            assert!(!floods_after(&mut world, 4, present).contains(&false));
+        }
+        world.restart(pair[0]);
+        assert_eq!(floods_after(&mut world, 2, pair), [true; 2], "{is_away_for_the_crest}");
+        for _ in 0..24 {
+            let floods = floods_after(&mut world, 1, pair);
+            assert_eq!(floods[0], floods[1]);
+        }
+        assert_eq!(floods_after(&mut world, 1, pair), [false; 2]);
+    }
+}

@@ -32,6 +32,8 @@ pub(super) struct Flood {
     /// How far above the base it was last seen. A calibration changes the levels, and not this.
     height_mm: i64,
     until: Epoch,
+    /// The epoch of the start. The hold is not saved, so the readings before it are read again.
+    started: Epoch,
     /// At a witness: the last epoch in which each station said that its gauge is in flood.
     rising: BTreeMap<NodeKey, Epoch>,
     /// At a station: the last epoch in which it said so.
@@ -43,7 +45,7 @@ impl Flood {
     pub fn load(saved: &Saved, open: Epoch) -> Self {
         let newest = load::<(Epoch, Scale, i64)>(saved, LABEL).find(|it| it.0 <= open);
         let base = newest.map(|(_, scale, base_mm)| (scale, base_mm));
-        Self { base, saved: base, ..Self::default() }
+        Self { base, saved: base, started: open, ..Self::default() }
     }
 
     pub fn save(&mut self, open: Epoch) -> Option<Action> {
@@ -83,6 +85,10 @@ impl Flood {
     /// A witness calls this once an epoch.
     pub fn watch(&mut self, view: View, witness: &Witness) {
         let open = view.epoch();
+        // Some of these may have been fetched only since the last look.
+        for epoch in open.saturating_sub(HELD_EPOCHS)..self.started.min(open) {
+            self.note_reading(view, epoch);
+        }
         self.note_reading(view, open.saturating_sub(1));
         if !self.note_reading(view, open) {
             let reports = witness.checked_reports(open);
