@@ -184,7 +184,7 @@ pub async fn rest_after(fault: Fault, reach: &Arc<Reach>, source: &str, rest: Du
             sleep(SLOWEST_RETRY).await;
         }
         Fault::Unsaved => sleep(SLOWEST_RETRY).await,
-        Fault::Client(_) => {
+        Fault::Client(_) | Fault::UnknownDatum => {
             tracing::debug!(%reach, source, %fault, "lost a source");
             sleep(rest).await;
         }
@@ -305,6 +305,10 @@ async fn take_latest(reach: &Arc<Reach>, source: &str) -> Result<(), Fault> {
                 timeout(EVIDENCE_WAIT, evidence).await.ok();
             }
             let _turn = reach.turn.lock().await;
+            // The reading would be left out, and an older one would pass for the newest.
+            if !reach.knows_the_datum_of(&outcome) {
+                return Err(Fault::UnknownDatum);
+            }
             admit_outcome(reach, EventJson { outcome, proof: None, clock_ms: None, parked: false })
                 .await
         }

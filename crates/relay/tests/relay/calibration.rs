@@ -273,3 +273,64 @@ async fn a_reading_that_its_source_gives_on_an_unknown_datum_waits_for_its_roste
     relay.until_holding(outcomes[1]).await;
     assert_eq!(relay.archive.latest().unwrap().datum, claims[1].datum);
 }
+
+#[tokio::test]
+async fn a_relay_has_not_caught_up_while_the_newest_reading_waits_for_its_roster() {
+    let mut rig = with_stages();
+    rig.relay().until_keyed().await;
+    let epoch = rig.group.now() - 1;
+    calibrate(&mut rig, epoch);
+    let newest = rig.group.reading_of(epoch, ZERO_MM);
+    let mut claim = rig.group.json(newest);
+    claim.datum = DatumName::of(rig.rosters.newest());
+    let (asked, mut questions) = tokio::sync::mpsc::unbounded_channel();
+    // A connection that was kept would go on with these routes.
+    const CLOSE: [(&str, &str); 1] = [("connection", "close")];
+    let answer = axum::routing::get(async move || {
+        asked.send(()).ok();
+        (CLOSE, axum::Json(claim))
+    });
+    let routes = axum::Router::new().route("/v1/reaches/r07/latest", answer);
+    let routes = routes.fallback(async || (axum::http::StatusCode::NOT_FOUND, CLOSE));
+    rig.witnesses[0].serve_instead(routes);
+    let relay = rig.relay();
+    let has_caught_up = || relay.archive.status().caught_up;
+    let mut times = 0;
+    eventually("it asks again", async || {
+        times += usize::from(questions.try_recv().is_ok());
+        times > 1 || has_caught_up()
+    })
+    .await;
+    assert!(!has_caught_up());
+
+    rig.witnesses[0].learn(&rig.rosters);
+    rig.witnesses[0].record(&[newest]);
+    rig.witnesses[0].catch_up();
+    rig.witnesses[0].serve();
+    eventually("it catches up", async || has_caught_up()).await;
+    assert_eq!(relay.archive.latest().unwrap().datum, claim.datum);
+}
+
+/// No signature covers a reading's datum, and an archive does not record which rosters its readings need.
+#[tokio::test]
+#[should_panic(expected = "it serves the reading without its datum")]
+async fn known_issue_a_relay_that_has_lost_its_rosters_serves_no_reading_without_its_datum() {
+    let mut rig = with_stages();
+    let epoch = rig.first_epoch + 1;
+    calibrate(&mut rig, epoch);
+    let reading = rig.group.reading_of(epoch, ZERO_MM);
+    rig.witnesses[0].learn(&rig.rosters);
+    rig.witnesses[0].record(&[reading]);
+    let (relay, path) = (rig.relay(), format!("/v1/reaches/r07/epochs/{epoch}"));
+    relay.until_holding(reading).await;
+    assert!(text(&relay, &path).await.contains("NAVD88"));
+    drop(relay);
+
+    rig.witnesses.clear();
+    rig.config.pin_dir.set_file_name("emptied");
+    let served = text(&rig.relay(), &path).await;
+    assert!(
+        served.contains("NAVD88") || !served.contains("level_mm"),
+        "it serves the reading without its datum"
+    );
+}
