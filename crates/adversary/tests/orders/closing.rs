@@ -66,11 +66,20 @@ fn o16_a_witness_that_has_missed_the_closing_learns_of_it_from_those_at_rest() {
 
 #[test]
 fn o16_nodes_that_were_away_for_the_closing_get_the_last_readings_and_then_rest() {
+    return_after_the_closing(1000);
+}
+
+#[test]
+fn o16_nodes_that_were_away_for_two_days_get_the_last_readings_too() {
+    return_after_the_closing(2 * 17_280);
+}
+
+fn return_after_the_closing(epochs: u64) {
     let (mut world, absent) = (World::signing(Plan::of(6, 5)), [0, 10]);
     world.run_epochs(3);
     absent.iter().for_each(|id| world.crash(*id));
     let end = close(&mut world);
-    run_to(&mut world, end + 1000);
+    run_to(&mut world, end + epochs);
     absent.iter().for_each(|id| world.restart(*id));
     world.run_epochs(6);
     for id in absent {
