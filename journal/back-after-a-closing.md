@@ -13,6 +13,8 @@ To fetch over HTTP, as a leaver does, would have given the archive a second writ
 
 **What is left.** With seed 7002 the scenario no longer breaks P3, P16, P17, P18, P24, P49 or P128.
 
-- A witness that is away for over a day rests at once, and fetches nothing.
+- A witness that is away for over a day rests at once, and fetches nothing. So does a station.
+  We tried giving such a node the same 24 epochs, in the commit "Fetch the last readings however long ago the reach closed". It got every reading after two days away.
+  But a node that cannot fetch then keeps its secrets for two minutes at each start, where the rule and its test demand that they go at once after a day. The relays have those readings, so we took the change back.
 - A relay can refuse `roster` in the last epoch, between the witnesses' getting the last page and its own. That happened once in that run.
 - A station that had left before the closing is healthy once it holds the last page.

@@ -32,8 +32,8 @@ fn is_over(view @ View { known, now, ledger }: View) -> bool {
             || ledger.newest_owed(first..=end - 1).is_none()
     };
     view.epoch() >= end + LINGER_EPOCHS
-        && (is_all_signed() || roster.schedule.tick_ms(end) + DAY_MS <= now.unix_ms)
-        && has_fetched()
+        && (is_all_signed() && has_fetched()
+            || roster.schedule.tick_ms(end) + DAY_MS <= now.unix_ms)
 }
 
 impl Node {
