@@ -24,6 +24,14 @@ We guessed that the last case had a window of one round trip. In the simulator a
 The last was a witness after a cut. Stations do not hold back their answers: a witness seldom tells them its position, so an old one could deny it readings for good.
 A lying witness can also pass a reading on first. Only a datum in the signed text would end both cases, and that text is fixed.
 
+Trials on real processes then found three more cases:
+
+| Case | What we did |
+|---|---|
+| A node that had left kept later rosters in its data directory, and read them only after its archive was served. It gave the old datum in 4 restarts of 5 | Those rosters are published as the archive opens too |
+| The relay's new rule left a source's newest reading out, but the source still counted as heard. With a slow clock the relay then gave a reading from before its outage as `latest`, in 8 starts of 8 | The relay asks that source again, and has not caught up until then |
+| A relay that has lost `pin_dir` serves its history without the datum, for as long as it reaches no witness. So does a node without its saved rosters, for a moment | Left. The archive does not record which roster its readings need, and that would change the data format |
+
 ## A reading without a bound (P99)
 
 A witness that is joining or has left hears of readings, but gets no reports. The relay follows it too, and its stream could overtake the reports on the others.

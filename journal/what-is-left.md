@@ -14,6 +14,8 @@ The older entries that are linked here argue with four witnesses. With five, mos
 | The scorecard misses a drift, or flags a sound gauge | Forced while the lags are unknown: [case 13](limits-checked.md). The one flag in 320 trials is not forced, and [the rules that were tried](scoring-by-medians.md) did not end it |
 | A dam that was paused with all its clocks shows an old level | Choice, where [no hypervisor shows the pause](a-roster-endorsed-by-the-last.md#a-paused-dam). It looks like a dam whose sources are silent for a second. To ask the witnesses at each poll would blind it whenever none answers: [argument](wrong-answers-that-stay.md) |
 | A message stands until it expires, after its consumer has changed relays | Forced while the relays cannot reach each other, since CAP ends a message only by its name: [options](levels-without-reports.md#messages-that-another-relay-has-written). That a relay without a flood does not ask its peers is a choice, which saves a request a second for each reach |
+| A server that has missed a calibration gives new readings on the old datum | Forced beside a lying witness while the signed text has no datum. That stations answer a witness whose roster they do not know is a choice, since an old position could deny it readings for good: [decision](readings-before-their-rosters.md#a-reading-without-its-datum-p121) |
+| A server that has lost its rosters gives its history without the datum | Choice. The archive would have to record which roster its readings need, which changes the data format: [decision](readings-before-their-rosters.md#a-reading-without-its-datum-p121) |
 
 ## Stations
 
