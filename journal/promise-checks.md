@@ -654,11 +654,12 @@ All runs had four cores of a machine that others used too. None was a whole run.
 
 | Build | Seed | What ran | Broken within the documents' conditions |
 |---|---|---|---|
-| ba0b8a80 | 7001 | `calm`, and eight new ones. The recorder stalled for over 250 ms 521 times | Finds 1 to 3, and many promises by lateness. P4 twice, during stalls of over 1.6 s. In `calm`, P68 and P97 while the relays lacked epochs. The lateness was not traced further |
+| ba0b8a80 | 7001 | `calm`, and eight new ones. The recorder stalled for over 250 ms 521 times | Finds 1 to 3, and many promises by lateness. P4 twice, during stalls of over 1.6 s. In `calm`, P68 and P97 in the same seconds. The lateness was not traced further |
 | ba0b8a80 | 7002 | `calm`, and all nine new ones, with six stalls | Finds 1 to 8 |
 | ba0b8a80 | 7003 | 16 older ones | None |
 | ba0b8a80 | 7004 | 11 older ones and `starved-witnesses`, with 117 stalls | P19 and P21. Each example that was read came during a stall |
 | With mends for finds 1 and 7 | 7004, 7005 | Seven runs of six new ones, with 52 stalls | Finds 2, 5 and 9. P19 and P21, mostly during stalls. P121 and P99 held |
+| 4f100aa5, with mends for finds 2 and 6 too | 7006 | Both closings and `starved-witnesses`, with two stalls | Find 3 only |
 
 | Find | What was seen | Cause |
 |---|---|---|
@@ -678,3 +679,26 @@ No resize gave a wrong level, bound or bracket within the limits, and no notice 
 The parking scenes began before the first crest, though a rise in the very epoch of a calibration does not count as one. They now wait for the crest.
 `starved-witnesses` signs almost nothing while it starves, at a half, nine tenths or 1.3 times the CPU that its witnesses used in calm. They use about the least that a process can be rationed to, and the clients' questions count against it.
 So that scene checks answers, parking and recovery, and only the scenes with too few places check who is served.
+
+## The campaign's `long` tier, with five witnesses
+
+Seed 4101, with builds of the test profile, on four cores of a virtual machine. Whenever it was looked at during the second half, its host took 16 to 48% of those cores.
+The seven ordeals ran on a7882f4b, and the rest on 4f100aa5. **This is no pass of the tier:** of 71 scenarios, 31 passed, 23 failed, 7 were stopped for lack of CPU or time, and 10 never began.
+No run that was judged lost a reading, signed two, called a signed epoch `missed` or changed the key. No scene was found to be stale, and none was changed.
+
+| Scenarios | Result | The recorder's worst stall |
+|---|---|--:|
+| `control-two-readings`, `replace-all-then-empty-disks`, `swap-dead-under-hoard`, `swap-then-old-disks`, `swap-while-all-killed`, three `share-lost-under-*` and nine `led-by-*` | Passed | |
+| `swap-under-` `mixed`, `plead`, `false-history`, `flood`, `bad-dealer` and `worst`. `swap-led-by-` `silent`, `selective`, `late-reveal`, `bad-leader`, `stall-signing`, `hoard`, `false-history` and `flood` | Passed | |
+| All seven `ordeal-*`, at once | Late epochs and streams. In two, servers also lacked a saved reading for some seconds. Nothing was `unknown` at the end | 10 to 20 s |
+| `ordeal-hoard` again, as a control, on 4f100aa5 | Late epochs and streams. The machine was no quieter, so this shows nothing | 12 s |
+| The eight other `swap-under-*`, `share-lost-seven-witnesses`, `swap-three-witnesses`, `day-calibrated-mixed`, `export-and-audit` and `swap-led-by-mixed` | Late or unsigned epochs, refused rosters, slow swaps, and in some `unknown` at the end. The last one's swap gave up waiting for a share | 1 to 9 s |
+| `swap-led-by-equivocate`, `swap-dead-led-by-hoard` | Not judged: the scene raised an error when an answer for `roster` had no stations | |
+| `long-storm-7-mixed` | The reach had no key in time | |
+
+The busy machine is the likely cause of each failure, since scenarios of the same kinds passed in its quieter minutes. That is an inference.
+Most ordeals were late in the same few epochs, about half a minute after every node of all seven had restarted in mid-swap, and the recorder did not stall in all of those. **Run the ordeals on idle cores before trusting their time limits.**
+`ordeal-mixed` signed three levels outside the honest range, in the partition in which its scene allows that: a liar makes up a quorum of four witnesses.
+
+No other `long-*` scenario and no `replace-all-*` among liars ran to its end.
+Of the `full` tier, `basin-60-epochs` started its 967 processes, and was stopped after 50 s, before any reach had a key.
