@@ -11,8 +11,6 @@ use std::collections::VecDeque;
 use super::{LEAST_PLACES, REVIEWS_IN_A_PERIOD as PERIOD};
 
 const USED: f64 = 0.92;
-/// A witness that uses more may keep up, but its peers send everything twice, and that alone keeps it so full.
-const FULL: f64 = 0.97;
 /// The cost is a mean over about so many reviews.
 const MEMORY: f64 = 3.0 * PERIOD as f64;
 /// A witness that gets its usual CPU has so many reviews to work off a backlog.
@@ -132,8 +130,7 @@ impl Cpu {
                 let busy = self.mean(PERIOD, |it| it.busy).min(2.0 * self.mean(2, |it| it.busy));
                 let expected = self.wall.bound((cores / busy).min(load.allowed_cores));
                 let room = (USED * expected - cores) / cost.min(cores / kept_up);
-                let grown = places.max(places.min(load.kept_up) + room / WAKING);
-                Some(if cores > FULL * expected { KEPT * places } else { grown })
+                Some(places.max(places.min(load.kept_up) + room / WAKING))
             }
             (places, 0 | 1) => places,
             (Some(places), _) => Some(carried.min(KEPT * places)),

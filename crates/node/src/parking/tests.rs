@@ -286,23 +286,6 @@ fn l3_a_backlog_that_lasts_is_parked_before_the_stations_hang_up_and_one_that_sh
 }
 
 #[test]
-fn l3_a_witness_that_only_just_keeps_up_gives_places_up() {
-    let mut witness = Witness::in_calm(true);
-    witness.run(2.0, 10);
-    let kept_up = witness.served;
-    let full = Load {
-        is_behind: false,
-        cores: 2.0,
-        allowed_cores: 2.0,
-        busy: 0.9,
-        kept_up,
-        kept_waiting: 0,
-    };
-    (0..12).for_each(|_| witness.cpu.review(full, REACHES as usize));
-    assert!(witness.cpu.places().is_some_and(|it| it < 0.85 * kept_up));
-}
-
-#[test]
 fn l3_the_places_that_fit_come_back_after_a_backlog() {
     let mut witness = Witness::in_calm(false);
     let kept_up = witness.run(2.0, 30);
