@@ -133,9 +133,6 @@ impl Cpu {
                 Some(places.max(places.min(load.kept_up) + room / WAKING))
             }
             (places, 0 | 1) => places,
-            (Some(places), _) if self.are_reaches_starved() => {
-                Some((KEPT * places).min(load.kept_up))
-            }
             (Some(places), _) => Some(carried.min(KEPT * places)),
             (None, _) => (has_lasted || supply < USUAL * cost * reaches as f64).then_some(carried),
         };

@@ -286,21 +286,6 @@ fn l3_a_backlog_that_lasts_is_parked_before_the_stations_hang_up_and_one_that_sh
 }
 
 #[test]
-fn l3_a_first_cut_that_leaves_reaches_starved_is_followed_by_one_to_those_that_keep_up() {
-    let mut cpu = Witness::in_calm(true).cpu;
-    let load = Load {
-        is_behind: true,
-        cores: 2.0,
-        allowed_cores: 2.0,
-        busy: 1.0,
-        kept_up: 250.0,
-        kept_waiting: 200,
-    };
-    (0..3).for_each(|_| cpu.review(load, REACHES as usize));
-    assert_eq!(cpu.places(), Some(250.0));
-}
-
-#[test]
 fn l3_the_places_that_fit_come_back_after_a_backlog() {
     let mut witness = Witness::in_calm(false);
     let kept_up = witness.run(2.0, 30);
