@@ -61,5 +61,8 @@ pub fn assign(places: f64, reaches: &mut [(Claim, ReachId)]) -> (usize, Service)
     let spare = spare.min(turns_of(2.0 * (signing - places)).max(places - signing));
     let for_turns = spare.max(places * LEAST_FOR_TURNS).min(for_every_turn);
     let share = for_turns / for_every_turn * f64::from(u16::MAX);
-    ((places - for_turns + 1e-6) as usize, Service::InTurns(share as u16))
+    // The least for turns comes on top, rather than take the only place, or one from floods and dams that all fit.
+    let least = if first as f64 <= places { first.max(1) } else { 1 };
+    let always = least.max((places - for_turns + 1e-6) as usize);
+    (always, Service::InTurns(share as u16))
 }

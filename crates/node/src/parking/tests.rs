@@ -35,6 +35,17 @@ fn l3_floods_come_first_and_then_the_reaches_that_feed_dams() {
 }
 
 #[test]
+fn l3_as_many_floods_as_places_are_all_served_and_a_single_place_is_used() {
+    for places in [1, 2, 50] {
+        assert_eq!(
+            assign(f64::from(places), &mut basin(4 * places, true, false)).0,
+            usize::from(places)
+        );
+    }
+    assert_eq!(assign(1.0, &mut basin(8, false, false)).0, 1);
+}
+
+#[test]
 fn l3_witnesses_whose_places_differ_lose_few_of_the_slowest_ones_epochs_and_keep_to_their_places() {
     for (reaches, floods) in [(200, true), (200, false), (1000, false)] {
         let (mut common, mut own) = (0, 0);
