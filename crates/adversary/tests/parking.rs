@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use basin_adversary::liar::Strategy;
-use basin_adversary::sim::{NodeId, Plan, Role, World};
+use basin_adversary::sim::{Disk, NodeId, Plan, Role, World};
 use basin_protocol::signing::Topic;
 use basin_protocol::wire::{Message, ToWitness};
 use basin_reading::{Epoch, Outcome};
@@ -247,5 +247,22 @@ fn l3_a_witness_that_restarts_after_a_crest_holds_the_flood_as_long_as_the_other
             assert_eq!(floods[0], floods[1]);
         }
         assert_eq!(floods_after(&mut world, 1, pair), [false; 2]);
+    }
+}
+
+#[test]
+fn l3_a_witness_that_was_emptied_in_a_flood_goes_on_seeing_it_while_it_serves_the_reach() {
+    let (mut world, witnesses) = calm_world();
+    set_gauges(&mut world, 0..7, 4000);
+    world.run_epochs(4);
+    world.restart_on(witnesses[0], Disk::default());
+    world.run_epochs(4);
+    park(&mut world, &witnesses[..1]);
+    world.run_epochs(2);
+    wake(&mut world, &witnesses[..1]);
+    for epoch in 0..60 {
+        world.run_for_ms(world.plan.period_ms);
+        world.give_vitals(witnesses[0]);
+        assert!(world.outlook(witnesses[0]).is_in_flood, "the flood lapses after {epoch} epochs");
     }
 }

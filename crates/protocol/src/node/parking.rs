@@ -31,6 +31,8 @@ pub(super) struct Parking {
     unshown: Vec<Proposal>,
     /// Each witness's newest notice, and when it came by the monotonic clock.
     theirs: BTreeMap<NodeKey, (Notice, u64)>,
+    /// Some witness has parked the reach since this node started.
+    has_had_a_notice: bool,
     pub flood: Flood,
 }
 
@@ -143,6 +145,7 @@ impl Node {
             && theirs.get(&from).is_none_or(|(held, _)| held.number <= number)
         {
             theirs.insert(from, (Notice { is_parked, number }, turn.now.monotonic_ms));
+            self.parking.has_had_a_notice = true;
         }
     }
 
@@ -166,7 +169,7 @@ impl Node {
             let parked = self.parking.theirs.iter().filter(|(_, it)| it.0.is_parked);
             station.note_parked(turn.view(&self.known), parked.map(|it| *it.0));
         }
-        if self.parking.own.is_none() && self.parking.theirs.is_empty() {
+        if self.parking.own.is_none() && !self.parking.has_had_a_notice {
             return;
         }
         // C6: the witnesses whose votes are lacking run, and their own warnings say what they need.
@@ -200,12 +203,10 @@ impl Node {
             parking.told.extend(due.iter().map(|it| (*it, open)));
             turn.send(due, &Message::Parked { is_parked, number });
         }
-        let parked = parking.theirs.iter().filter(|(_, it)| it.0.is_parked).map(|it| *it.0);
-        if self.station.is_some()
-            && parked.clone().next().is_some()
-            && parking.flood.must_tell(open)
-        {
-            turn.send(parked.collect(), &Message::Rising);
+        // Those that serve the reach are told too. One that lacks the old base sees no flood in the readings.
+        if self.station.is_some() && parking.flood.must_tell(open) {
+            let witnesses = self.known.peers.iter().filter(|it| it.1.is_witness).map(|it| *it.0);
+            turn.send(witnesses.collect(), &Message::Rising);
         }
     }
 }
