@@ -48,6 +48,12 @@ Read these first, since they replace many of the older rules below. [what-is-lef
 | [what-a-relay-costs](what-a-relay-costs.md) | A relay's CPU and connections |
 | [costs-against-0-2-0](costs-against-0-2-0.md) | What all the savings gain together, and the long runs among liars |
 | [a-hundred-thousand-stations](a-hundred-thousand-stations.md) | Five witnesses and 1,000 reaches, on separate machines |
+| [where-the-time-goes](where-the-time-goes.md) | 100,000 stations on separate machines, beside the limits |
+| [what-a-stuck-reach-costs](what-a-stuck-reach-costs.md) | Witnesses take turns at a signing that liars keep from ending |
+| [waking-by-the-room](waking-by-the-room.md) | Where an overloaded witness's capacity goes, and how it wakes reaches |
+| [a-flood-across-a-restart](a-flood-across-a-restart.md) | A witness that starts remembers a flood |
+| [readings-before-their-rosters](readings-before-their-rosters.md) | Readings that overtook their datum, reports or voucher |
+| [back-after-a-closing](back-after-a-closing.md) | A node that was away for a closing gets the last readings |
 | [resizing](resizing.md) | A reach changes its size, and closes |
 | [notices-to-the-agency](notices-to-the-agency.md) | Alerts and silences are posted to the agency's system |
 | [updates-without-a-login](updates-without-a-login.md) | Stations take signed releases on trial |
@@ -65,6 +71,8 @@ These entries record the trials of those decisions.
 | Entry | About |
 |---|---|
 | [trials-on-five-witnesses](trials-on-five-witnesses.md) | Tries at a second reading, a false `missed`, a fork and a wrong order |
+| [the-last-check](the-last-check.md) | Every run of the independent checks on the release |
+| [removed-safeguards](removed-safeguards.md) | Which tests notice that a safeguard is gone |
 | [a-pleader-that-stalls](a-pleader-that-stalls.md) | The `plead` liar can stop after one sharing |
 | [gates-in-a-flood](gates-in-a-flood.md) | What dams and relays said in a recorded flood beside 14 liars |
 | [testing-swaps-stages-and-datums](testing-swaps-stages-and-datums.md) | Calibrated swaps, flood stages and signs of life, on real processes |
