@@ -140,10 +140,10 @@ def main():
     parser.add_argument("--jobs", type=int, default=2 * len(os.sched_getaffinity(0)), help="scenarios at once [two a core]")
     parser.add_argument("--seed", type=int, default=1, help="fixes the traces and the faults, but not the timing")
     # Saves running the basins again. Off, since it tests no new build. Turn it on after a change to
-    # the judge. No gain was measured (journal/promise-checks.md).
+    # the judge. No gain was measured (journal/testing/promise-checks.md).
     parser.add_argument("--judge-only", action="store_true", help="judge the records in --out again")
     # Saves judging the planted breaches. Off, since those show that the judge can fail. Turn it on
-    # only while you work on a scenario. No gain was measured (journal/promise-checks.md).
+    # only while you work on a scenario. No gain was measured (journal/testing/promise-checks.md).
     parser.add_argument("--no-planting", action="store_true", help="do not test the judge with planted breaches")
     parser.add_argument("--slot", type=int, help=argparse.SUPPRESS)
     options = parser.parse_args()

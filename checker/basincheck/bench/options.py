@@ -74,7 +74,7 @@ def _add_run(add) -> None:
     add("--json", type=Path, metavar="FILE", help="also write the results here")
     add("--keep", type=Path, metavar="DIR", help="keep the history and the logs in this new place")
     # Makes a run a test of the deadline. Off, since a crowded machine makes answers late. Turn it
-    # on where the cores are idle. No gain was measured (journal/scale.md).
+    # on where the cores are idle. No gain was measured (journal/speed/scale.md).
     add("--strict", action="store_true", help="fail on a late answer as on a wrong one")
 
 
@@ -82,7 +82,7 @@ def _add_links(add) -> None:
     add("--links", choices=PROFILES, help="give each node a radio; needs namespaces and TUN")
     # Gains a carrier's NAT. Off, since the first design cannot run behind one, and is compared.
     # Turn it on to test dialling out. It leaves the median round trip as it is: 66.4 ms, for 66.3
-    # (journal/first-design-on-field.md).
+    # (journal/first-design/first-design-on-field.md).
     add("--nat", action="store_true", help="also put the stations behind a carrier's NAT")
     add("--remap-ms", type=int, help="the NAT gives each station new ports this often")
     add("--burst-loss", type=int, default=0, help="percent lost for a twelfth of a radio's time")
@@ -93,7 +93,8 @@ def _add_faults(add) -> None:
     add("--dead", type=int, default=0, help="stations of each reach, killed once it has its key")
     add("--liars", type=int, default=0, help="lying stations in each reach")
     # Gains the worst case that is promised. Off, since the baseline has no fault. Turn it on to
-    # check the deadline. No gain was measured (journal/bug-52-worst-liars-on-stalling-radios.md).
+    # check the deadline. No gain was measured
+    # (journal/bugs/agreement/bug-52-worst-liars-on-stalling-radios.md).
     add("--lying-witness", action="store_true", help="w1 lies too; it leads one epoch in four")
     add("--strategy", default="mixed", help="how they lie")
     add("--habits", default="", help="for `patient` liars: options as for `basin-sim measure`")
@@ -112,7 +113,8 @@ def _add_faults(add) -> None:
     add("--rebooting", type=int, default=0, help="stations that are up for one epoch in three")
     add("--restart-epochs", type=int, help="restart the next witness once in so many epochs")
     # Gains the price of a swap, and tells the judge of it, which otherwise counted 303 wrong
-    # answers (journal/first-design-performance.md). Off, since its bytes would hide an epoch's.
+    # answers (journal/first-design/first-design-performance.md). Off, since its bytes would hide an
+    # epoch's.
     # Turn it on after a change to the ceremony.
     add("--swap", action="store_true", help="replace the last station of each reach mid-run")
     add("--faults", type=Path, metavar="FILE", help="with --attach: a log of faults, read last")

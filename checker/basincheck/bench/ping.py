@@ -61,7 +61,8 @@ def main() -> None:
     parser.add_argument("--stations", type=int, default=1000, help="the tail needs many radios")
     parser.add_argument("--seconds", type=int, default=300)
     parser.add_argument("--seed", type=int, default=0)
-    # Shows what the NAT adds to a round trip: 66.4 ms, for 66.3 (journal/first-design-on-field.md).
+    # Shows what the NAT adds to a round trip: 66.4 ms, for 66.3
+    # (journal/first-design/first-design-on-field.md).
     # Off, so that the link alone is measured. Turn it on after a change to the NAT.
     parser.add_argument("--nat", action="store_true")
     options = parser.parse_args()

@@ -24,11 +24,11 @@ pub struct Config {
     pub evidence_dir: PathBuf,
     // Gains registers for a controller. Off, since it opens a port that has no login. Set it for a
     // controller that polls, on that controller's network. No gain was measured
-    // (journal/dam-modbus-server.md).
+    // (journal/dams/dam-modbus-server.md).
     /// The address at which the registers are served.
     pub modbus: Option<String>,
     // Gains monitoring. Off, since only the site knows which network may see it. Set it wherever
-    // Prometheus runs. No gain was measured (journal/fleet-health.md).
+    // Prometheus runs. No gain was measured (journal/operating/fleet-health.md).
     /// The address of `/metrics` and `/healthz`.
     pub http: Option<String>,
     // Gains readings at a broker. Off, since only the site knows its broker. Set it for a

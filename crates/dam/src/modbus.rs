@@ -4,7 +4,7 @@
 //! else in the process is moving.
 //!
 //! The two read functions are framed here because `tokio-modbus` 0.17's server decodes every write
-//! before it can be refused, and panics on some (see `journal/dam-modbus-server.md`).
+//! before it can be refused, and panics on some (see `journal/dams/dam-modbus-server.md`).
 
 use std::io;
 use std::net::IpAddr;

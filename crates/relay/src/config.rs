@@ -29,7 +29,7 @@ pub struct Config {
     pub pid_file: PathBuf,
     // Gains the residents' page. Off, since it needs the river's own names and stages. Set it on a
     // relay that the public reaches. Under 50,600 answers a second, a reading's p50 went from 85.4
-    // to 85.5 ms. No gain was measured (journal/residents-page.md).
+    // to 85.5 ms. No gain was measured (journal/relays/residents-page.md).
     /// The file that configures the residents' page and alerts. Without it there are none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub residents: Option<PathBuf>,

@@ -18,7 +18,7 @@ const LONGEST_WAIT_S: u32 = 86_400;
 pub struct Config {
     pub title: String,
     // Gains the CAP feed. Off, since an alert needs a sender who answers for it. Set it once the
-    // authority has named one. No gain was measured (journal/bug-19-lost-alerts.md).
+    // authority has named one. No gain was measured (journal/bugs/alerts/bug-19-lost-alerts.md).
     /// Without this there is a page, but no feed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub alerts: Option<Issuer>,

@@ -44,12 +44,13 @@ struct Args {
     #[arg(long, default_value_t = 37, value_parser = clap::value_parser!(u16).range(1..))]
     every_min: u16,
     // Gains the hours in which a drift is hardest to see. Off, since they are not typical. Turn it
-    // on after a change to the lags. No gain was measured (journal/lags-and-liars.md).
+    // on after a change to the lags. No gain was measured (journal/gauges/lags-and-liars.md).
     /// Play only the five hours around each recorded river's steepest rise
     #[arg(long)]
     steepest: bool,
     // Shows what the weights are worth: 2.4 mm of error for 4.6, with 6 gauges high and 8 dead
-    // (journal/scoring-gauges.md). Off, since it replaces the verdicts. Turn it on after a change
+    // (journal/gauges/scoring-gauges.md). Off, since it replaces the verdicts. Turn it on after a
+    // change
     // to the weights.
     /// Measure the readings' error instead of the verdicts
     #[arg(long)]

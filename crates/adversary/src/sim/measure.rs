@@ -43,7 +43,7 @@ pub struct Survey {
     #[arg(long, default_value_t = 5, value_parser = value_parser!(u8).range(1..=16))]
     pub witnesses: u8,
     // Gains a river on which gauges differ. Off, so that a run measures the links alone. Turn it on
-    // to count readings out of range. No gain was measured (journal/the-honest-end.md).
+    // to count readings out of range. No gain was measured (journal/agreement/the-honest-end.md).
     /// The river rises by 180 mm a minute, and not every gauge sees that at once [default: calm].
     #[arg(long)]
     pub rising: bool,
@@ -60,7 +60,7 @@ pub struct Survey {
     pub liars: u8,
     // Gains the worst case that is promised. Off, since the baseline has no fault. Turn it on to
     // check the deadline: among 14 `worst` liars on `field` links, p50 goes from 874 to 1,812 ms
-    // (journal/bug-07-late-reports.md).
+    // (journal/bugs/agreement/bug-07-late-reports.md).
     /// The first witness lies too, or the first so many.
     #[arg(long, requires = "lie", num_args = 0..=1, default_value_t = 0, default_missing_value = "1")]
     pub lying_witness: usize,
@@ -72,7 +72,7 @@ pub struct Survey {
     pub liar_error_mm: i32,
     // Gains liars that no scorecard flags. Off, since no real liar can foresee a stall. Turn it on
     // to test the choice of a level: it once showed 12 of 800 readings out of range
-    // (journal/the-honest-end.md).
+    // (journal/agreement/the-honest-end.md).
     /// Their gauges read true, but for epochs in which they foresee that two honest reports are late.
     #[arg(long)]
     pub sleepers: bool,
@@ -90,7 +90,7 @@ pub struct Survey {
     #[arg(long, value_parser = value_parser!(u64).range(1..))]
     pub restart_epochs: Option<u64>,
     // Gains the price of a coordinator's death. Off, since the baseline has no fault. Turn it on after
-    // a change to A8 (journal/on-time-among-liars.md).
+    // a change to A8 (journal/agreement/on-time-among-liars.md).
     /// The first coordinator of the middle epoch dies in that epoch's first 4Δ.
     #[arg(long)]
     pub kill_leader: bool,

@@ -46,7 +46,7 @@ pub struct SignArgs {
     #[arg(long, value_name = "FILE")]
     former_authority: Vec<PathBuf>,
     // Gains signing without a terminal. Off, since a plan comes from a machine that is online. Turn it
-    // on after reading `order show`. No gain was measured (journal/orders-at-the-desk.md).
+    // on after reading `order show`. No gain was measured (journal/keys/orders-at-the-desk.md).
     /// Sign without asking
     #[arg(short, long)]
     yes: bool,

@@ -16,7 +16,7 @@ use super::words::names;
 #[derive(clap::Args)]
 pub struct Lowering {
     // Gains a smaller reach. Off, since the key stays as weak as its smallest sharing. Turn it on to
-    // drop seats for good. No gain was measured (journal/resizing.md).
+    // drop seats for good. No gain was measured (journal/keys/resizing.md).
     /// Let the list leave a reach with fewer stations. Fewer may then lie, and fewer shares are the key
     #[arg(long)]
     lower_threshold: bool,

@@ -73,7 +73,7 @@ pub enum Command {
         outgoing: String,
         // Gains a removal at once. Off, since the leaver may hold the only copy of old readings.
         // Turn it on when those are lost anyway, or the leaver is stolen. No gain was measured
-        // (journal/bug-114-history-left-behind.md).
+        // (journal/bugs/recovery/bug-114-history-left-behind.md).
         /// Do not wait until the witnesses that stay hold the whole history, as when some is lost for
         /// good. Keep the leaver's archive
         #[arg(long)]

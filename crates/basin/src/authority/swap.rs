@@ -46,7 +46,7 @@ pub struct Args {
 pub struct Guarded {
     // Gains a swap at once, with no erasure first. Off, since two leavers' disks and 14 liars hold 16
     // shares. Turn it on for a dead or lying leaver whose disk you hold. No gain was measured
-    // (journal/orders-at-the-desk.md).
+    // (journal/keys/orders-at-the-desk.md).
     /// Your word that the leavers' disks are guarded: locked away until the old shares are erased, and
     /// then destroyed. Otherwise two such disks and the liars may give the key
     #[arg(long)]

@@ -48,7 +48,8 @@ pub struct Args {
     #[arg(long, default_value_t = Tolerance(Some(Blueprint::DEFAULT_TOLERANCE_MM)))]
     tolerance_mm: Tolerance,
     // Gains signing without a terminal. Off, since the entries come from a machine that is online.
-    // Turn it on in a script that has checked them. No gain was measured (journal/joining.md).
+    // Turn it on in a script that has checked them. No gain was measured
+    // (journal/operating/joining.md).
     /// Sign without asking
     #[arg(short, long)]
     yes: bool,

@@ -31,7 +31,7 @@ pub struct Args {
     #[arg(long, conflicts_with = "name")]
     passphrase: bool,
     // Gains a public half that was lost. Off, since whoever replaces a stolen key must never be handed
-    // the old one for new. No gain was measured (journal/operators-slips.md).
+    // the old one for new. No gain was measured (journal/operating/operators-slips.md).
     /// Make nothing, and print the same again for a key that exists
     #[arg(long, conflicts_with = "passphrase")]
     show: bool,

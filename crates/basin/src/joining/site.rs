@@ -42,7 +42,7 @@ pub struct Args {
     #[arg(long)]
     dir: Option<PathBuf>,
     // Gains a moment to restore a backup, or to edit the configuration. Off, since a site that is not
-    // running is not listed at the desk. No gain was measured (journal/joining.md).
+    // running is not listed at the desk. No gain was measured (journal/operating/joining.md).
     /// Write the files, and start nothing
     #[arg(long)]
     no_start: bool,

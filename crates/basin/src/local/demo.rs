@@ -46,7 +46,7 @@ pub struct Args {
     #[arg(long)]
     base_port: Option<u16>,
     // Shows that liars cannot move a reading. Off, so that the demo shows a sound basin. Turn it on
-    // to watch an attack. No gain was measured (journal/liars.md).
+    // to watch an attack. No gain was measured (journal/testing/liars.md).
     /// Make as many stations of r01 as may lie (14 of 30) report a flood that is not there. With a
     /// strategy, they also attack the protocol, as basin-liar
     #[arg(long, value_name = "STRATEGY", num_args = 0..=1, value_parser = liars::STRATEGIES.to_vec())]

@@ -14,7 +14,8 @@ use crate::shared::system::{Interrupts, block_on, note};
 pub struct Args {
     dir: PathBuf,
     // Gains a basin that outlives the terminal. Off, so that Ctrl-C leaves nothing running. Turn it
-    // on in a script, and end with `down`. No gain was measured (journal/process-control.md).
+    // on in a script, and end with `down`. No gain was measured
+    // (journal/operating/process-control.md).
     /// Return once the processes have started, instead of staying until Ctrl-C stops them
     #[arg(long)]
     detach: bool,
@@ -22,7 +23,7 @@ pub struct Args {
     #[arg(long)]
     host: Option<String>,
     // Gains attacks by real processes. Off, since it makes members lie. Turn it on only in a test.
-    // No gain was measured (journal/liars.md).
+    // No gain was measured (journal/testing/liars.md).
     /// For tests: run the processes named in a file like {"r01-s03": "equivocate"} as basin-liar
     #[arg(long, value_name = "FILE")]
     liars: Option<PathBuf>,

@@ -24,7 +24,7 @@ pub struct AuditArgs {
     key: PathBuf,
     // Lets an excerpt pass. Off, since a history without its first or last page would pass too.
     // Turn it on for a stretch that you cut out yourself. No gain was measured
-    // (journal/true-answers.md).
+    // (journal/relays/true-answers.md).
     /// The file is only a stretch of the history: it may begin late, and lack its last page
     #[arg(long)]
     part: bool,

@@ -38,7 +38,7 @@ pub struct GaugeConfig {
     /// The lowest and highest value that is a measurement, and not the gauge's code for a fault.
     pub valid: [f64; 2],
     // Lets a gauge report on still water, for a second read an epoch. Off, since not every gauge
-    // has a counter. Set it if yours does: journal/gauges-show-life.md.
+    // has a counter. Set it if yours does: journal/gauges/gauges-show-life.md.
     /// A register that changes with every measurement, if the gauge has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub counter_address: Option<u16>,

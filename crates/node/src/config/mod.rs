@@ -51,7 +51,7 @@ pub struct StationConfig {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub backfill_bytes_per_s: Option<u64>,
     // Gains a disk that stops growing, by 0.6 GB a year. Off, so that the default loses nothing. Set it
-    // on a small card (journal/limiting-history.md).
+    // on a small card (journal/disks/limiting-history.md).
     /// How much history it keeps, such as `90d` or `12h`. It fetches older epochs when a client asks.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub keep_history: Option<String>,
@@ -91,7 +91,7 @@ pub struct WitnessConfig {
     #[serde(default, skip_serializing_if = "Vec::is_empty", with = "text::reaches")]
     pub reaches_feeding_dams: Vec<ReachId>,
     // Gains a limit on the traffic or the CPU that a witness uses. Off, since a witness finds its own limit. Set it
-    // on a metered link or a shared machine (journal/parking-whole-reaches.md).
+    // on a metered link or a shared machine (journal/speed/parking-whole-reaches.md).
     /// It serves no more at once, and parks the rest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_served_reaches: Option<NonZeroU32>,

@@ -3,7 +3,8 @@
 //! Two liars that hold their reports back look just like two honest radios that stall, in any one epoch.
 //! But honest radios are seldom late. So each station has a balance, which a wait drains and which time
 //! fills. A short wait does little harm and costs next to nothing: the price rises with the fourth power of
-//! the wait, as the risk of a late epoch does. `journal/the-price-of-a-wait.md` has the figures.
+//! the wait, as the risk of a late epoch does. `journal/agreement/the-price-of-a-wait.md` has the
+//! figures.
 
 /// A whole wait, from Δ to the last call, and its price, in fixed point.
 const WHOLE: u64 = 1 << 24;

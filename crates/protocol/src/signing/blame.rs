@@ -15,7 +15,8 @@ pub(super) const DELTAS_TO_ANSWER: u64 = 4;
 const STRIKE: u8 = 4;
 /// The same for a bad share, and in a signing that takes over 4Δ. Another attempt soon gets past one
 /// stalled radio, so those are the signings that liars have held up. An honest station is caught in one
-/// of 16 of those, and with a higher price it could not keep up (journal/on-time-among-liars.md).
+/// of 16 of those, and with a higher price it could not keep up
+/// (journal/agreement/on-time-among-liars.md).
 const HEAVY_STRIKE: u8 = 16;
 
 /// What a coordinator remembers from one signature to the next, and saves.

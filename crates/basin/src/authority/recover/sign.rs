@@ -37,7 +37,7 @@ pub struct Terms {
     #[arg(long, value_name = "FILE")]
     second_authority: Vec<PathBuf>,
     // Gains signing without a terminal. Off, since the operator must read what it vouches for. Turn it
-    // on in a rehearsed script. No gain was measured (journal/recovering-a-reach.md).
+    // on in a rehearsed script. No gain was measured (journal/keys/recovering-a-reach.md).
     /// Vouch and sign without being asked
     #[arg(short, long)]
     yes: bool,

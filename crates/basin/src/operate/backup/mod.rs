@@ -24,7 +24,8 @@ pub enum Command {
         #[arg(long, required_unless_present = "key_only")]
         dir: Option<PathBuf>,
         // Gains a backup of a key before it is used. Off, since nothing then shows a wrong key. Turn it
-        // on for a new key. No gain was measured (journal/bug-597-wrong-key-backed-up.md).
+        // on for a new key. No gain was measured
+        // (journal/bugs/disks/bug-597-wrong-key-backed-up.md).
         /// Back up only the key, unchecked, since no reach or enrolment names it yet
         #[arg(long, conflicts_with = "dir")]
         key_only: bool,

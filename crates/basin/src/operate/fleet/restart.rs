@@ -39,7 +39,7 @@ pub struct Args {
     #[arg(long, value_name = "STATIONS")]
     keep_margin: Option<u8>,
     // Gains an answer that nobody's false claim can hold up. Off, since it waits up to ten minutes.
-    // Turn it on where many sites ask at once (journal/fleet-health.md).
+    // Turn it on where many sites ask at once (journal/operating/fleet-health.md).
     /// First wait for this node's turn, which no other member of its reach shares, and give way to
     /// nobody who asks at the same time
     #[arg(long)]

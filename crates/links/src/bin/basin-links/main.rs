@@ -43,7 +43,7 @@ struct Options {
     seed: u64,
     // Gains a carrier's NAT. Off, since the first design cannot run behind one, and is compared.
     // Turn it on to test dialling out. It leaves the median round trip as it is: 66.4 ms, for 66.3
-    // (journal/first-design-on-field.md).
+    // (journal/first-design/first-design-on-field.md).
     /// Put the stations behind a carrier's NAT.
     #[arg(long)]
     nat: bool,

@@ -1,0 +1,46 @@
+# Bugs in flood alerts and the residents' page
+
+[The journal's front page](../../README.md) says how to read these entries.
+
+| Bug | About | Now |
+|--:|---|---|
+| [19](bug-19-lost-alerts.md) | No flood alert, or one that never ends, after a relay restarts or pauses | [Fixed](../../relays/alerts-expire.md) |
+| [20](bug-20-residents-page.md) | The residents' page hides a flood | Fixed |
+| [77](bug-77-restaged-alerts.md) | A warning stood for ever after the stages were changed in a flood | Fixed |
+| [80](bug-80-damaged-alerts.md) | One flipped bit was served as an alert with a forged reading | Fixed |
+| [87](bug-87-hydrograph-gaps.md) | An open page never filled a gap in its hydrograph | Fixed |
+| [91](bug-91-alerts-outlive-the-data.md) | A warning stood for ever after a relay's data was replaced | Fixed |
+| [110](bug-110-old-stages.md) | A page that was left open never learned of new flood stages | Fixed |
+| [126](bug-126-another-sender.md) | A warning stood for ever after the alerts' sender or status was changed in a flood | [Fixed](../../relays/alerts-expire.md) |
+| [135](bug-135-restated-stage.md) | A change of a stage's severity or words reached nobody who was already warned | Fixed |
+| [139](bug-139-page-keeps-the-old-key.md) | A page that was left open never learned of a new key | Fixed |
+| [155](bug-155-spent-names.md) | A change of the stages in a flood left no warning at all | [Fixed](../../relays/alerts-expire.md) |
+| [161](bug-161-longer-period.md) | A relay gave no alert again after its reach was commissioned anew with a longer period | Fixed |
+| [162](bug-162-relay-without-a-key.md) | A relay that lacked one reach's key hid its flood | Fixed |
+| [174](bug-174-span-not-asked-again.md) | After one lost request, the page showed ten minutes as the last hour | Fixed |
+| [188](bug-188-keyless-relay-lifts-a-warning.md) | A reload lifted a flood warning if the relay had lost the key | Fixed |
+| [208](bug-208-reading-before-its-roster.md) | A relay judged a reading by the stages of the old datum | See the entry |
+| [209](bug-209-no-alerts-after-a-calibration.md) | A calibration silenced flood alerts until somebody converted the stages. The conversion [went](../../relays/stages-are-stated.md) | See the entry |
+| [210](bug-210-trend-across-two-datums.md) | A trend and an EDR series mixed two datums | See the entry |
+| [337](bug-337-two-signatures-two-alerts.md) | Two signatures of one reading gave two alerts | See the entry |
+| [338](bug-338-silent-reach-repeats-a-stage.md) | New settings repeated the old stage of a silent reach | See the entry |
+| [339](bug-339-alerts-by-the-wall-clock.md) | A relay's wall clock let a warning expire, or dated it in the future | See the entry |
+| [340](bug-340-new-settings-lowered-a-warning.md) | A mistyped stage at one relay ended a real warning | See the entry |
+| [344](bug-344-reload-forgot-a-warning.md) | A reload forgot a warning that could not be saved | See the entry |
+| [347](bug-347-warnings-that-outlived-their-messages.md) | Three more alerts were false | See the entry |
+| [348](bug-348-pages-showed-old-news.md) | The residents' pages showed old news as the present | See the entry |
+| [351](bug-351-own-warning-outlasted-its-flood.md) | A relay's own warning outlasted its flood after a failover | See the entry |
+| [536](bug-536-converted-stages-were-off.md) | Converted flood stages were off. The conversion [went](../../relays/stages-are-stated.md) | See the entry |
+| [630](bug-630-feed-lacked-a-reach.md) | The public feed lacked a flood, if each relay lacked a different reach | See the entry |
+| [631](bug-631-replaced-warning-was-lowered.md) | A relay with a slightly higher stage lowered the others' warning | See the entry |
+| [632](bug-632-fast-clock-without-a-quorum.md) | A relay that started on a fast clock, and reached no quorum, dated renewals in the future | See the entry |
+| [633](bug-633-warning-repeated-after-a-gap.md) | A warning was repeated whenever an epoch was lacking | See the entry |
+| [647](bug-647-feed-too-long-for-the-memory.md) | A feed that did not fit the memory was refused | See the entry |
+| [687](bug-687-later-tables-raised-a-stage.md) | Later tables raised a converted flood stage too far. The conversion [went](../../relays/stages-are-stated.md) | See the entry |
+| [753](bug-753-converted-stages-hid-floods.md) | Converted flood stages could be too high with no liar. The conversion [went](../../relays/stages-are-stated.md) | See the entry |
+| [754](bug-754-mistyped-datum-raised-no-alert.md) | A relay that started with a mistyped datum raised no alert, and was healthy | See the entry |
+| [758](bug-758-borrowed-alerts-misled.md) | A peer could end a warning in the public feed, or bring one back | See the entry |
+| [759](bug-759-peers-earlier-warning-stood.md) | A peer's own warning outlasted the all clear | See the entry |
+| [761](bug-761-unlisted-reach-kept-doubting.md) | A reach that a reload took out of the residents' file kept its scale in doubt | See the entry |
+| [762](bug-762-remounted-gauges-moved-a-stage.md) | Gauges that were remounted in turn moved a converted stage. The conversion [went](../../relays/stages-are-stated.md) | See the entry |
+| [883](bug-883-overview-denied-a-flood.md) | The overview denied the flood of a reach that its relay could not open | See the entry |

@@ -1,0 +1,25 @@
+# Bugs with wrong clocks
+
+[The journal's front page](../../README.md) says how to read these entries.
+
+| Bug | About | Now |
+|--:|---|---|
+| [5](bug-05-early-signatures.md) | Signatures for a time that had not come | A [limit](../../../docs/known-issues.md) |
+| [35](bug-35-authority-clock.md) | A clock that was ahead on the authority's machine froze the roster | Fixed, but for what is left of 36 |
+| [36](bug-36-fast-witnesses.md) | Witnesses whose clocks ran ahead together | [Fixed](../../disks/jumped-clocks.md); the rest is a [limit](../../../docs/known-issues.md) |
+| [40](bug-40-streams-from-the-future.md) | A clock that ran ahead silenced streams | [Fixed](../../relays/asking-about-the-present.md) |
+| [75](bug-75-frozen-latest.md) | A relay's clock that was ahead froze `latest` in the cache | Fixed |
+| [94](bug-94-held-stations.md) | Liars chose when a station learned the time | Fixed |
+| [138](bug-138-tools-with-a-slow-clock.md) | `watch` froze, and `status` called a dead reach `signing`, with a clock that was behind | Fixed |
+| [156](bug-156-greeting-cut-short.md) | A slow clock cut the greeting short, and a signed epoch was called `missed` | Fixed |
+| [157](bug-157-loss-dated-too-early.md) | A slow clock dated a lost disk too early | Fixed |
+| [158](bug-158-second-vote-by-a-slow-clock.md) | Witnesses whose clocks had gone back settled an epoch a second time | Fixed |
+| [159](bug-159-loss-dated-too-late.md) | A fast clock had a witness count as emptied for a year | Fixed |
+| [176](bug-176-lock-of-a-future-round.md) | A lock from a moment of fast clocks stops the log | [Fixed](../../disks/jumped-clocks.md) |
+| [178](bug-178-records-dated-ahead.md) | A record that was dated ahead put off the daily sharing, a plan's failure and every plea | Fixed |
+| [179](bug-179-every-restart-a-loss.md) | After a lost lock on the future, each restart counted as a lost disk | Fixed |
+| [330](bug-330-a-lie-ended-a-round-early.md) | A lie about the present turned a 404 into a 503 | See the entry |
+| [331](bug-331-streams-followed-two-fast-clocks.md) | Streams ran into the future beside two fast clocks | See the entry |
+| [332](bug-332-latest-cached-by-a-slow-clock.md) | A slow wall clock let caches keep `latest` too long | See the entry |
+| [637](bug-637-three-fast-clocks.md) | Streams ran into the future beside three fast clocks | See the entry |
+| [723](bug-723-two-fast-clocks-and-a-death.md) | An epoch stayed `unknown` beside two fast clocks and a witness that had just died | See the entry |

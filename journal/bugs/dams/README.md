@@ -1,0 +1,24 @@
+# Bugs in dams
+
+[The journal's front page](../../README.md) says how to read these entries.
+
+| Bug | About | Now |
+|--:|---|---|
+| [21](bug-21-dam-clock.md) | A dam after a step of a clock | [Fixed](../../dams/dam-time-from-the-witnesses.md) |
+| [26](bug-26-dam-alarm-and-serial-gauges.md) | A dam forgets its alarm, and a serial gauge's late answer is taken | Fixed |
+| [81](bug-81-dam-clock-set-back.md) | A dam's clock that was set back kept the next level good for longer | Fixed |
+| [115](bug-115-paused-broker.md) | A paused MQTT broker delivers `good` after it has expired | [Fixed](../../dams/dam-time-from-the-witnesses.md) |
+| [136](bug-136-dam-behind-a-replay.md) | A dam stayed blind behind a source that had booted with an old clock | Fixed |
+| [140](bug-140-online-for-ever.md) | MQTT's `online` stayed `true` for a dam that was dead | Fixed |
+| [170](bug-170-dam-never-asks-again.md) | A dam never got a reading that its source had called `unknown` | Fixed |
+| [207](bug-207-dam-ignores-the-datum.md) | A dam's level jumped by 100 m at quality 1 | See the entry |
+| [213](bug-213-vouchers-broke-earlier-dams.md) | Vouchers that named the datum broke earlier dams, and left reports unproved | See the entry |
+| [290](bug-290-dam-misled-by-two-witnesses.md) | Two witnesses made a running dam take an old level for good | See the entry |
+| [440](bug-440-a-dams-disk.md) | A stalled disk froze a dam, and a moved directory lost its alarm | See the entry |
+| [446](bug-446-a-source-filled-a-dams-memory.md) | One source filled a dam's memory | See the entry |
+| [530](bug-530-small-change-of-datum.md) | A small change of datum passed at a dam or a relay | See the entry |
+| [535](bug-535-dam-forgot-its-datum.md) | A restarted dam forgot its datum | See the entry |
+| [750](bug-750-new-dam-beside-old-stations.md) | An upgraded dam lost a reading at each change of roster, beside old stations. Its rule [went](../../dams/the-stations-answer-a-challenge.md) | See the entry |
+| [751](bug-751-upgraded-dam-refused-its-datum.md) | An upgraded dam refused its own datum | See the entry |
+| [755](bug-755-dam-lost-https-by-its-clock.md) | A dam with a wrong clock lost its `https` sources (open) | See the entry |
+| [812](bug-812-old-voucher-proved-a-false-bound.md) | An old voucher proved a false bound to a dam | See the entry |

@@ -1,0 +1,38 @@
+# Bugs in gauges, calibration and scorecards
+
+[The journal's front page](../../README.md) says how to read these entries.
+
+| Bug | About | Now |
+|--:|---|---|
+| [23](bug-23-false-verdicts.md) | One lying witness could bend the scorecard | A [limit](../../../docs/known-issues.md) |
+| [78](bug-78-paused-station-frozen-gauge.md) | A paused station reported a frozen gauge's old level | Fixed |
+| [130](bug-130-leavers-scores.md) | A swap that was still to come dropped its leaver's scores | Fixed |
+| [171](bug-171-lost-reports.md) | A gauge that lost one report in six was never judged | [Fixed](../../gauges/scoring-by-medians.md) |
+| [172](bug-172-flipping-gauge.md) | A gauge that flipped between two wrong levels was sound | [Fixed](../../gauges/scoring-by-medians.md) |
+| [175](bug-175-sound-gauge-flagged.md) | A sound gauge is flagged after a jump of the river, or after two glitches | [Fixed](../../gauges/scoring-by-medians.md) |
+| [189](bug-189-held-glitch.md) | One glitch of a gauge that measures seldom got it flagged | [Fixed](../../gauges/scoring-by-medians.md) |
+| [191](bug-191-rows-that-vanished.md) | Rows of a CSV file vanished | See the entry |
+| [192](bug-192-several-readers-of-numbers.md) | Ordinary numbers were refused, and rounded ones taken | See the entry |
+| [193](bug-193-a-parity-error-dropped-a-digit.md) | A parity error dropped a digit | See the entry |
+| [194](bug-194-sdi12-one-answer-behind.md) | SDI-12 answers were one behind | See the entry |
+| [195](bug-195-a-sensor-that-wakes-slowly.md) | A sensor that wakes slowly was never read | See the entry |
+| [196](bug-196-a-loggers-trace.md) | A logger's trace was misread. The guess at a logger [went](../../gauges/gauges-show-life.md) | See the entry |
+| [197](bug-197-gauge-commands.md) | Commands outlived their station, or gave no level | See the entry |
+| [198](bug-198-rtu-stray-and-late.md) | RTU: a stray byte hid the answer, and a late one was taken | See the entry |
+| [199](bug-199-levels-invented-in-an-outage.md) | Others' outages got sound gauges flagged | See the entry |
+| [200](bug-200-old-scale-signed.md) | Stations that missed a calibration got the old scale signed | See the entry |
+| [201](bug-201-calibration-settled-late.md) | A calibration that was settled after its date had readings on the old scale | See the entry |
+| [202](bug-202-tables-of-the-old-datum.md) | A new datum left old tables in force | See the entry |
+| [203](bug-203-fit-without-witnesses.md) | A fit that reached no witness took levels for stages | See the entry |
+| [204](bug-204-fit-takes-rounded-times.md) | The fit took times that a spreadsheet had rounded | See the entry |
+| [205](bug-205-remounted-gauge.md) | A remounted gauge's table was bent in the wrong place | See the entry |
+| [206](bug-206-zero-taken-for-granted.md) | A reference without a table moved the reach to its own zero | See the entry |
+| [211](bug-211-recovery-undoes-a-calibration.md) | A recovery undid a calibration in silence | See the entry |
+| [212](bug-212-lapsed-calibration.md) | A calibration that lapsed stopped the reach until the next page | See the entry |
+| [447](bug-447-faults-of-the-fixes-to-gauges.md) | The fixes to gauges and files broke what had worked | See the entry |
+| [537](bug-537-waiting-table-outlived-its-datum.md) | A waiting newcomer's table outlived its datum. A table is now [part of its swap](../../gauges/a-table-is-part-of-its-swap.md) | See the entry |
+| [683](bug-683-a-slow-copy-passed-for-a-logger.md) | A recording that was copied slowly passed for a logger's file. The guess at a logger [went](../../gauges/gauges-show-life.md) | See the entry |
+| [684](bug-684-sdi12-noise-between-answers.md) | SDI-12 gave no level beside a prompt with digits or a clipped echo | See the entry |
+| [685](bug-685-numbers-from-printf.md) | Two of C's spellings were misjudged | See the entry |
+| [860](bug-860-a-stalled-copy-passed-for-a-logger.md) | A slow copy that stalled passed for a logger's file. The guess at a logger [went](../../gauges/gauges-show-life.md) | See the entry |
+| [861](bug-861-sdi12-answers-outlived-a-measurement.md) | SDI-12 answers outlived the measurement that asked for them | See the entry |

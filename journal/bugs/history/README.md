@@ -1,0 +1,40 @@
+# Bugs in exports, kept reports and clients
+
+[The journal's front page](../../README.md) says how to read these entries.
+
+| Bug | About | Now |
+|--:|---|---|
+| [22](bug-22-doctored-input.md) | `audit`, `export`, `verify` and `status` accept doctored input | Fixed |
+| [45](bug-45-export-and-watch.md) | `export` writes gigabytes for a lying server, and `watch` stays with a cut-off relay | Fixed |
+| [82](bug-82-export-behind.md) | `export` from a relay that was behind returned 0 without most of the history | Fixed |
+| [88](bug-88-export-after-an-outage.md) | After a long power cut, `export` said that the history had holes | Fixed |
+| [111](bug-111-ambiguous-json.md) | `verify` and `audit` passed JSON that other programs read otherwise | Fixed |
+| [112](bug-112-watch-fed-old-readings.md) | A lying relay could feed `watch` old readings for ever | Fixed |
+| [137](bug-137-export-cut-short.md) | `export` returned 0 without most of the history | Fixed |
+| [180](bug-180-watch-and-an-early-missed.md) | A relay that wrote each epoch off at its tick blinded `watch` | Fixed |
+| [240](bug-240-flood-reports-deleted.md) | A calibration deleted the reports of earlier floods | See the entry |
+| [241](bug-241-reports-not-copied.md) | A relay did not copy reports that its peer had | See the entry |
+| [242](bug-242-old-vouchers-lost.md) | A relay served reports with a false voucher, or none | See the entry |
+| [243](bug-243-served-reports-lost.md) | A stop lost reports that had been served | See the entry |
+| [252](bug-252-more-flood-reports-deleted.md) | Three more ways to lose a flood's reports | See the entry |
+| [253](bug-253-reports-missing-in-silence.md) | Reports were missing, and nothing said so | See the entry |
+| [341](bug-341-lacking-epochs-as-no-reading.md) | Stepped history and EDR showed no reading where the relay only lacked one | See the entry |
+| [342](bug-342-python-stream-lost-readings.md) | The Python client's stream dropped, withheld or replayed readings | See the entry |
+| [343](bug-343-python-one-bad-source.md) | One bad source hung or crashed the Python client | See the entry |
+| [346](bug-346-verify-passed-forgeries.md) | `verify` passed forged rows, and failed genuine files | See the entry |
+| [350](bug-350-watch-hung-on-one-relay.md) | One lying relay hung `basin watch` | See the entry |
+| [636](bug-636-reports-without-a-voucher.md) | A starting relay gave reports without their voucher | See the entry |
+| [639](bug-639-unknown-rows-in-a-stepped-history.md) | A stepped history had rows that were no readings | See the entry |
+| [640](bug-640-reports-lost-without-relays.md) | Reports were lost if every relay was away for two minutes | See the entry |
+| [643](bug-643-python-client-believed-missed.md) | A lying source could hide readings from the Python client | See the entry |
+| [644](bug-644-python-stream-took-an-order-for-a-recovery.md) | The Python stream skipped readings after any order | See the entry |
+| [645](bug-645-verify-refused-genuine-files.md) | `verify` refused genuine files, and passed a false datum | See the entry |
+| [646](bug-646-lacking-read-as-missed.md) | Three clients said "no reading" of an epoch that was only lacking | See the entry |
+| [752](bug-752-stream-waited-for-a-first-page.md) | A Python stream from the start waited for the first page (partly open) | See the entry |
+| [756](bug-756-reports-took-one-relays-verdict.md) | `basin reports` listed a signed epoch as `missed` or `unknown` | See the entry |
+| [757](bug-757-reports-lost-after-a-day.md) | Reports were lost if every relay was away for over a day. The deletion by age [went](../../relays/receipts-for-reports.md) | See the entry |
+| [760](bug-760-one-witness-thinned-reports.md) | One witness could thin a paused or emptied relay's reports | See the entry |
+| [880](bug-880-stepped-history-left-out-a-flood.md) | Python's stepped history left out a flood | See the entry |
+| [881](bug-881-verify-passed-forged-cells.md) | `verify` passed forged cells, and refused genuine files | See the entry |
+| [884](bug-884-audit-part-refused-the-open-page.md) | `audit --part` failed an export of the last minutes | See the entry |
+| [885](bug-885-failure-taken-for-no-page.md) | Python's stream took a failed request for "no page" | See the entry |

@@ -1,0 +1,50 @@
+# Bugs in the operator's commands and monitoring
+
+[The journal's front page](../../README.md) says how to read these entries.
+
+| Bug | About | Now |
+|--:|---|---|
+| [47](bug-47-silenced-alerts.md) | A lying witness silences `BasinReachNotSigning` | Fixed |
+| [54](bug-54-health.md) | An emptied node is healthy without its history, and a station that has left says `unknown` for good | Fixed |
+| [56](bug-56-status-of-a-commissioned-reach.md) | `basin status DIR` failed on a commissioned reach | Fixed |
+| [69](bug-69-no-upgrade.md) | There was no upgrade from the last release | Fixed |
+| [86](bug-86-dead-ends.md) | Dead ends of the operator's commands | Fixed |
+| [118](bug-118-up-and-leavers.md) | `up` failed for ever on a leaver whose identity was gone | Fixed |
+| [120](bug-120-status-in-an-old-copy.md) | `status` in a host's directory was wrong after swaps | Fixed |
+| [142](bug-142-a-newcomers-pack.md) | A newcomer's pack overwrote its host's flood stages, and had three other faults | Fixed |
+| [144](bug-144-three-small-faults.md) | `status` at a site, `down` after Ctrl-C, and a relay that was given a name | Fixed |
+| [145](bug-145-which-upgrade.md) | The documented upgrade from the release before stopped the reach | Fixed |
+| [165](bug-165-a-host-with-two-names.md) | After a move's pack, `up` started only the moved member | Fixed |
+| [166](bug-166-a-charter-that-cannot-be-read.md) | `status` at a site advised `basin init` when its charter could not be read | Fixed |
+| [187](bug-187-asked-before-its-move.md) | `status` at a site called a witness dead until the date of its move | Fixed |
+| [246](bug-246-init-replaced-files.md) | `basin init` replaced the operator's files | See the entry |
+| [304](bug-304-sizes-taken-without-a-warning.md) | `init` took sizes at which liars delay or block epochs, without its warning | See the entry |
+| [352](bug-352-fleet-page-guessed.md) | The fleet page showed states that it could not know | See the entry |
+| [388](bug-388-a-forgotten-list-number.md) | A damaged list number counted as 0 | See the entry |
+| [389](bug-389-enrol-handed-out-the-old-key.md) | `enrol` handed out the key of an earlier charter | See the entry |
+| [390](bug-390-a-second-join-did-nothing.md) | A second `join` did nothing for a waiting station | See the entry |
+| [391](bug-391-the-waiting-list-grew-too-long.md) | One address made the waiting list unreadable | See the entry |
+| [397](bug-397-may-restart-counted-too-much.md) | `may-restart` counted witnesses that could not work together | See the entry |
+| [398](bug-398-fleet-said-too-little.md) | `fleet` and an alert misjudged small things | See the entry |
+| [399](bug-399-founders-left-on-the-old-wire-format.md) | Waiting founders never changed their wire format | See the entry |
+| [400](bug-400-small-slips-of-join-and-set.md) | `join` and `set` let slips through | See the entry |
+| [401](bug-401-status-and-check-returned-0.md) | `status` and `check` returned 0 for what does not work | See the entry |
+| [404](bug-404-may-restart-in-a-steep-flood.md) | `may-restart` let a station go in a steep flood | See the entry |
+| [406](bug-406-a-node-started-on-anothers-identity.md) | A witness started on another's identity | See the entry |
+| [591](bug-591-lack-of-history-hidden.md) | Another warning hid that a witness lacks history | See the entry |
+| [598](bug-598-down-left-processes.md) | `basin down` returned 0 and left processes running | See the entry |
+| [599](bug-599-configure-over-the-old-program.md) | `dpkg --configure` recorded a version whose program did not run | See the entry |
+| [600](bug-600-spoiler-shown-as-ok.md) | `fleet` showed a station that spoils signatures as `ok` | See the entry |
+| [607](bug-607-newcomer-on-a-members-identity.md) | A waiting newcomer started on a member's identity | See the entry |
+| [610](bug-610-all-who-ask-may-restart.md) | All who asked `may-restart` at once got a yes | See the entry |
+| [611](bug-611-strangers-fill-the-waiting-list.md) | Strangers with many addresses pushed a site off the waiting list | See the entry |
+| [612](bug-612-relay-without-alerts-unseen.md) | `fleet` said nothing of a relay that could raise no alert | See the entry |
+| [613](bug-613-leaver-ignored-its-rate.md) | A leaver ignored `backfill_bytes_per_s` | See the entry |
+| [614](bug-614-founders-of-the-last-release.md) | Waiting founders of the last release miss a change of wire format (open) | See the entry |
+| [615](bug-615-restart-beside-a-slow-disk.md) | `may-restart` said yes beside a witness with a slow disk | See the entry |
+| [616](bug-616-small-slips-of-the-tools.md) | Small slips of `plan`, `send`, `check` and `fleet` | See the entry |
+| [721](bug-721-fleet-hid-the-way-out.md) | `fleet` did not name `basin vouch` | See the entry |
+| [785](bug-785-slow-disk-passed-after-a-start.md) | A witness's slow disk passed for quick just after its start | See the entry |
+| [786](bug-786-tools-passed-over-a-broken-relay.md) | The tools passed over a relay that was off or broken | See the entry |
+| [787](bug-787-may-restart-beside-the-last-release.md) | `may-restart` never said yes beside witnesses of the last release | See the entry |
+| [862](bug-862-planned-newcomer-on-a-members-identity.md) | A newcomer that had not applied started on a member's identity | See the entry |
