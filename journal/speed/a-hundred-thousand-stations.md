@@ -5,7 +5,7 @@ And if they hold, do four such groups serve 100,000 stations?
 
 One machine cannot answer it. The five witnesses alone need more than its 32 cores, and on loopback a packet costs almost nothing and is never lost.
 
-**The answer is not yet.** They found 1,000 reaches in under five minutes and serve them in calm, with nothing to spare. Every run lost epochs after a power cut and a witness's death, so 100,000 stations were not tried.
+**The answer is not yet.** They found 1,000 reaches in under five minutes and serve them in calm, with nothing to spare. Every run lost epochs after a power cut and a witness's death, so 100,000 stations were not tried. [Later runs](where-the-time-goes.md) had that many.
 
 ## The machines
 
