@@ -40,12 +40,16 @@ class Card:
             lack(f"the right to mount a loop device: {error.stderr!r}")
 
     def note_what_is_durable(self) -> None:
-        """A copy that the kernel's own writing has disturbed is made again."""
+        """A copy that the kernel's own writing has disturbed is made again.
+
+        Each copy is a new file. Another test's mount namespace may still hold the last one, and
+        mounting that file again would show what the kernel has cached of it.
+        """
         device = self.directory.stat().st_dev
         counters = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
         before = None
         while before != (before := counters.read_text()):
-            _run("cp", "--sparse=always", self._image, self._copy)
+            _run("cp", "--sparse=always", "--remove-destination", self._image, self._copy)
 
     @contextlib.contextmanager
     def as_noted(self) -> Iterator[Path]:
