@@ -15,6 +15,7 @@ Read these first, since they replace many of the older rules below. [what-is-lef
 | [the-price-of-a-turn](the-price-of-a-turn.md) | What packets, turns and allocation cost a witness |
 | [what-a-relay-costs](what-a-relay-costs.md) | A relay's CPU and connections |
 | [costs-against-0-2-0](costs-against-0-2-0.md) | What all the savings gain together, and the long runs among liars |
+| [against-the-first-version](against-the-first-version.md) | What the main job has gained and lost since the baseline |
 | [a-hundred-thousand-stations](a-hundred-thousand-stations.md) | Five witnesses and 1,000 reaches, on separate machines |
 | [where-the-time-goes](where-the-time-goes.md) | 100,000 stations on separate machines, beside the limits |
 | [what-a-stuck-reach-costs](what-a-stuck-reach-costs.md) | Witnesses take turns at a signing that liars keep from ending |
