@@ -8,6 +8,8 @@ import subprocess
 import time
 from pathlib import Path
 
+import pytest
+
 from support.basin import SmallBasin, small_basin
 from support.power import powered
 from support.system import BASIN, get, get_json, wait_for
@@ -32,6 +34,11 @@ def crests(basin: SmallBasin) -> list[dict[str, str]]:
     rows = csv.DictReader(io.StringIO(listed.stdout.decode()))
     high = [it for it in rows if it["level_mm"] == "7000"]
     return high if len({it["station"] for it in high}) == 3 else []
+
+
+def has_every_crest(basin: SmallBasin) -> bool:
+    late = get_json(basin.url("/v1/reaches/r01/reports/late?file=0&skip=0", "w1"))
+    return len({it["station"] for it in late["reports"] if it["level_mm"] == 7000}) == 3
 
 
 def test_the_crest_of_an_outage_reaches_the_relay_though_the_stations_crash(tmp_path: Path) -> None:
@@ -69,11 +76,7 @@ def test_a_crest_outlasts_power_cuts_while_it_is_kept_and_once_it_is_sent(tmp_pa
             with power.cut(stations):
                 pass
 
-        def has_sent_all() -> bool:
-            late = get_json(basin.url("/v1/reaches/r01/reports/late?file=0&skip=0", "w1"))
-            return len({it["station"] for it in late["reports"] if it["level_mm"] == 7000}) == 3
-
-        wait_for("the witness to have every crest", has_sent_all)
+        wait_for("the witness to have every crest", lambda: has_every_crest(basin))
         # The stations forget what it has answered for, so its disk must have the only copy.
         for station in stations:
             basin.kill(station)
@@ -81,6 +84,38 @@ def test_a_crest_outlasts_power_cuts_while_it_is_kept_and_once_it_is_sent(tmp_pa
             pass
         basin.start("relay1")
         wait_for("every station's crest", lambda: crests(basin))
+
+
+class Withheld(Exception):
+    """The witness has the crests, and the relay has not."""
+
+
+@pytest.mark.xfail(strict=True, raises=Withheld, reason="the witness cannot catch up without them")
+def test_known_issue_a_restarted_witness_gives_a_crest_while_its_stations_are_dead(tmp_path):
+    with small_basin(tmp_path, period_ms=1000) as basin, powered(basin, tmp_path, "1500M") as power:
+        level, stations = use_a_gauge(basin), ["r01-s01", "r01-s02", "r01-s03"]
+        basin.up()
+        basin.kill("relay1")
+        basin.kill("w1")
+        time.sleep(8)
+        level.write_text("7000")
+        time.sleep(3)
+        level.write_text("1000")
+        basin.start("w1")
+        wait_for("the witness to have every crest", lambda: has_every_crest(basin))
+        for station in stations:
+            basin.kill(station)
+        with power.cut(["w1"]):
+            time.sleep(6)
+        basin.start("relay1")
+        time.sleep(10)
+        was_given = crests(basin)
+
+        for station in stations:
+            basin.start(station)
+        wait_for("every station's crest", lambda: crests(basin))
+        if not was_given:
+            raise Withheld
 
 
 def report_files(basin: SmallBasin, name: str) -> list[Path]:
