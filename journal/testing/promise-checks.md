@@ -702,3 +702,7 @@ Most ordeals were late in the same few epochs, about half a minute after every n
 
 No other `long-*` scenario and no `replace-all-*` among liars ran to its end.
 Of the `full` tier, `basin-60-epochs` started its 967 processes, and was stopped after 50 s, before any reach had a key.
+
+## The release
+
+[The last check](the-last-check.md) has the runs on 1fda6392, with seeds 7411 to 7413.
