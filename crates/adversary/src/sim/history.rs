@@ -51,8 +51,6 @@ pub struct EpochRecord {
     pub down: BTreeSet<NodeId>,
     /// Those of them that were dead from the tick on.
     pub dead: BTreeSet<NodeId>,
-    /// Honest stations whose report came to some honest witness later than they could pay for (A2).
-    pub overdrawn: BTreeSet<NodeId>,
     /// Nodes whose sensor was dead.
     pub sensorless: BTreeSet<NodeId>,
     /// Nodes that said at the tick that they had not caught up. That alone puts nobody out.

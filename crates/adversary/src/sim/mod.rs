@@ -6,7 +6,6 @@
 //! exactly.
 
 mod agenda;
-mod allowances;
 mod ambush;
 mod authority;
 mod campaign;

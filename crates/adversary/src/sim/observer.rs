@@ -64,7 +64,6 @@ impl World {
             }
         }
         self.mark_spoilers(epoch - 1);
-        self.settle_allowances(epoch - 1);
         self.schedule(self.now_us + self.plan.period_ms * US_PER_MS, Step::Tick);
     }
 

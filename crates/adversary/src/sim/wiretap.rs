@@ -18,7 +18,6 @@ use basin_reading::{Epoch, NodeKey, Reading};
 use basin_threshold::{Commitment, NonceName, SignatureShare, check_share};
 use bytes::Bytes;
 
-use super::allowances::Allowances;
 use super::conduct::Conduct;
 use super::{NodeId, Promise, Role, World};
 
@@ -31,7 +30,6 @@ type AttemptName = (Topic, u64, u32);
 #[derive(Default)]
 pub(super) struct Wiretap {
     pub conduct: Conduct,
-    pub allowances: Allowances,
     /// By honest station and coordinator, the newest first. A share may leave long after its call came.
     calls: BTreeMap<(NodeId, NodeKey), VecDeque<(AttemptName, Bytes)>>,
     /// Every level that an honest station has echoed, or been shown a permit for.
@@ -80,15 +78,7 @@ impl World {
     /// The node is about to handle this event.
     pub(super) fn overhear_arrival(&mut self, id: NodeId, event: &Event) {
         let (Event::Message { from, bytes }, node) = (event, &self.nodes[id]) else { return };
-        if !node.honest {
-            return;
-        }
-        if node.role == Role::Witness {
-            if let Ok(Message::ToWitness(ToWitness::Report { epoch, .. })) = Message::decode(bytes)
-                && let Some(station) = self.id_of(from)
-            {
-                self.note_report((station, id), epoch);
-            }
+        if !node.honest || node.role != Role::Station {
             return;
         }
         match Message::decode(bytes) {
