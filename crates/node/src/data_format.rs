@@ -16,7 +16,7 @@ use crate::files;
 /// The kind of mark that says whose a reach's directory is.
 pub const OWNER: &str = "owner";
 /// The file that marks a data directory of this build's format.
-const MARKER: &str = "format-10";
+const MARKER: &str = "format-11";
 
 /// Marks a new data directory with its format, and one of an earlier format, all of which this build
 /// reads. The release that wrote that could not read on. Any other is refused without being touched.
@@ -34,8 +34,16 @@ pub fn mark_format(dir: &Path) -> Result<()> {
 /// The mark of a data directory that this build can read, if it has one.
 pub fn check_format(dir: &Path) -> Result<Option<&'static str>> {
     const PREFIX: &str = "format-";
-    const EARLIER: [&str; 7] =
-        ["format-3", "format-4", "format-5", "format-6", "format-7", "format-8", "format-9"];
+    const EARLIER: [&str; 8] = [
+        "format-3",
+        "format-4",
+        "format-5",
+        "format-6",
+        "format-7",
+        "format-8",
+        "format-9",
+        "format-10",
+    ];
     let check = || {
         let name_of =
             |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into());

@@ -196,7 +196,7 @@ fn a_node_that_has_lost_the_mark_of_its_format_starts_and_writes_it_again() {
     let rig = Rig::init(SMALL);
     rig.ok("up b --detach");
     rig.kill("r01-s01");
-    let mark = rig.path("b/nodes/r01-s01/data/format-10");
+    let mark = rig.path("b/nodes/r01-s01/data/format-11");
     std::fs::remove_file(&mark).unwrap();
     rig.ok("up b --detach");
     assert!(mark.exists());
