@@ -16,6 +16,7 @@ mod present;
 mod reports;
 mod retention;
 mod rosters;
+pub mod saved;
 mod scrub;
 mod standing;
 mod store;
