@@ -31,7 +31,17 @@ const MAX_ANSWER_BYTES: usize = 512 * 1024;
 const MAX_EVENT_BYTES: usize = 384 * 1024;
 /// Shorter than the time for which servers keep an idle connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-const BUFFER_BYTES: usize = 16 * 1024;
+/// What the head of an answer may take.
+#[derive(Clone, Copy)]
+struct HeadRoom {
+    bytes: usize,
+    /// `None` is the library's 100, which needs no allocation.
+    headers: Option<usize>,
+}
+
+const HEAD_OF_BASIN: HeadRoom = HeadRoom { bytes: 16 * 1024, headers: None };
+/// A gateway may add any number of cookies and policies.
+const HEAD_OF_OTHERS: HeadRoom = HeadRoom { bytes: 1024 * 1024, headers: Some(4096) };
 /// Each takes a file descriptor, and a relay that starts has several questions for every reach.
 /// All of them may stay open when idle: each one that is closed holds a port for a minute, and ports run out.
 const REQUESTS_PER_SERVER: usize = 256;
@@ -74,6 +84,7 @@ pub struct Client {
     /// Made at its first use, since most programs never need to read the system's certificates.
     https: Arc<OnceLock<legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>>>,
     timeout: Duration,
+    head: HeadRoom,
     turns: Arc<Mutex<BTreeMap<String, Arc<Semaphore>>>>,
 }
 
@@ -86,7 +97,17 @@ pub fn rosters_path(known: &Roster) -> String {
 impl Client {
     /// `timeout` covers a whole request, or the opening of a stream.
     pub fn new(timeout: Duration) -> Self {
-        Self { http: pooled(tcp(timeout)), https: Arc::default(), timeout, turns: Arc::default() }
+        Self::with_room(timeout, HEAD_OF_BASIN)
+    }
+
+    /// Likewise, for a server that is not Basin's, and whose answers may have long heads.
+    pub fn for_other_systems(timeout: Duration) -> Self {
+        Self::with_room(timeout, HEAD_OF_OTHERS)
+    }
+
+    fn with_room(timeout: Duration, head: HeadRoom) -> Self {
+        let (https, turns) = Default::default();
+        Self { http: pooled(tcp(timeout), head), https, timeout, head, turns }
     }
 
     /// The answer, whatever its status.
@@ -186,7 +207,9 @@ impl Client {
     ) -> Result<Response<Incoming>, ClientError> {
         let request = request.body(Full::new(body)).map_err(|error| transport(&error))?;
         let response = match request.uri().scheme_str() {
-            Some("https") => self.https.get_or_init(|| pooled(tls(self.timeout))).request(request),
+            Some("https") => {
+                self.https.get_or_init(|| pooled(tls(self.timeout), self.head)).request(request)
+            }
             _ => self.http.request(request),
         };
         response.await.map_err(|error| transport(&error))
@@ -220,12 +243,16 @@ fn tls(timeout: Duration) -> HttpsConnector<HttpConnector> {
     builder.https_only().enable_http1().wrap_connector(tcp)
 }
 
-fn pooled<C: Connect + Clone>(connector: C) -> legacy::Client<C, Full<Bytes>> {
-    legacy::Client::builder(TokioExecutor::new())
+fn pooled<C: Connect + Clone>(connector: C, head: HeadRoom) -> legacy::Client<C, Full<Bytes>> {
+    let mut builder = legacy::Client::builder(TokioExecutor::new());
+    if let Some(headers) = head.headers {
+        builder.http1_max_headers(headers);
+    }
+    builder
         .pool_timer(TokioTimer::new())
         .pool_idle_timeout(IDLE_TIMEOUT)
         .pool_max_idle_per_host(REQUESTS_PER_SERVER)
-        .http1_max_buf_size(BUFFER_BYTES)
+        .http1_max_buf_size(head.bytes)
         .build(connector)
 }
 

@@ -20,6 +20,7 @@ use tokio::sync::watch;
 
 use crate::challenge::Challenges;
 use crate::crowding::Crowding;
+use crate::gains::GainSubscribers;
 use crate::present::Rounds;
 use crate::reports::{ReportFiles, Reports};
 use crate::retention::Retention;
@@ -107,6 +108,7 @@ struct Shared {
     crowding: Crowding,
     scrub_place: Mutex<Option<Epoch>>,
     changes: watch::Sender<()>,
+    gain_subscribers: GainSubscribers,
     revision: AtomicU64,
     key_revision: AtomicU64,
 }
@@ -142,6 +144,7 @@ impl Archive {
             crowding: Crowding::default(),
             scrub_place: Mutex::default(),
             changes: watch::Sender::new(()),
+            gain_subscribers: GainSubscribers::default(),
             revision: AtomicU64::new(0),
             key_revision: AtomicU64::new(0),
         })))
@@ -205,6 +208,10 @@ impl Archive {
         &self.0.crowding
     }
 
+    pub(crate) fn gain_subscribers(&self) -> &GainSubscribers {
+        &self.0.gain_subscribers
+    }
+
     pub(crate) fn scrub_place(&self) -> &Mutex<Option<Epoch>> {
         &self.0.scrub_place
     }
@@ -225,6 +232,7 @@ impl Archive {
         };
         let outcomes = Vec::from_iter(outcomes.iter().copied().filter(|it| !is_disproved(it)));
         let conflicts = self.0.store.write(&outcomes, durability)?;
+        self.note_gains(outcomes.iter().map(|it| it.0));
         self.signal_change();
         for &Conflict { epoch, kept, dropped } in &conflicts {
             let evidence = [kept, dropped].map(|outcome| self.json(epoch, Some(outcome)));

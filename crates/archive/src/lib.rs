@@ -12,6 +12,7 @@ mod crowding;
 pub mod dates;
 mod disk;
 pub mod durable;
+mod gains;
 mod present;
 mod reports;
 mod retention;
@@ -28,6 +29,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 pub use archive::{Archive, Keyed, Status};
 pub use basin_api::lock;
 pub use disk::{DiskSpace, HUNG_AFTER};
+pub use gains::Gains;
 pub use present::since_boot;
 pub use reports::{Finding, RECENT_REPORT_EPOCHS, ReportCursor, ReportFiles, SPARE_REPORT_EPOCHS};
 pub use store::{

@@ -81,7 +81,7 @@ impl Residents {
         let areas = page::divide(downstream);
         let unopened =
             config.reaches.iter().filter(|it| !reaches.contains_key(&it.reach)).cloned().collect();
-        let client = Client::new(POST_TIMEOUT);
+        let client = Client::for_other_systems(POST_TIMEOUT);
         let notifier = |reach: &Reach| {
             reach.archive.set_process_warnings("posting", Vec::new());
             let (notify, status) = (config.notify.clone()?, config.alerts.as_ref()?.status);

@@ -102,6 +102,7 @@ impl Archive {
             }
         }
         drop(recent);
+        self.note_gains([epoch]);
         held.arrivals.send_replace(());
     }
 
@@ -116,7 +117,7 @@ impl Archive {
         if lock(&self.held_reports().recent).contains_key(&epoch) {
             self.publish_reports(epoch, reports);
         }
-        self.write_reports(epoch, reports)
+        self.write_reports(epoch, reports).inspect(|()| self.note_gains([epoch]))
     }
 
     /// Whether [`Archive::save_reports_in_turn`] may have work, or late reports wait. It never waits for the disk.

@@ -10,7 +10,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
+use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, USER_AGENT};
 use axum::http::{HeaderValue, Request, Uri};
 use basin_api::client::{Client, is_server};
 use basin_reading::warning::Warning;
@@ -172,6 +172,8 @@ impl Notifier {
     async fn post(&self, notice: &Notice) -> Result<u16, String> {
         let Notify { url, authorization, .. } = &self.notify;
         let mut request = Request::post(url).header(CONTENT_TYPE, "application/json");
+        // Common firewalls refuse a request without it.
+        request = request.header(USER_AGENT, concat!("basin/", env!("CARGO_PKG_VERSION")));
         if let Some(value) = authorization {
             request = request.header(AUTHORIZATION, value);
         }
