@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use basin_reading::{Epoch, Scale, Signature};
 use serde::de::DeserializeOwned;
 
-use crate::agreement::{Accounts, Proposal};
+use crate::agreement::Proposal;
 use crate::consensus::{Lock, Settled};
 use crate::keys::Vault;
 use crate::log::{Countersigned, Erasure, Post, Record};
@@ -32,7 +32,6 @@ type Decodes = fn(&[u8]) -> bool;
 
 /// Each label, or its beginning if that ends in a hyphen, and what it holds.
 pub const KINDS: &[(&str, Decodes)] = &[
-    ("allowances", is::<Accounts>),
     ("clock-jump", is::<Jump>),
     ("coordinator", is::<Memory>),
     ("countersigned", is::<Countersigned>),

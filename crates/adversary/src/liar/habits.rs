@@ -29,7 +29,7 @@ pub struct Habits {
     /// once the wait is over, which keeps them awaited.
     #[arg(long, default_value_t = Self::USUAL.reporters)]
     pub reporters: usize,
-    /// So many are late in every epoch and take no turn, so that the others' allowances last longer.
+    /// So many are late in every epoch and take no turn.
     #[arg(long, default_value_t = Self::USUAL.steadily_late)]
     pub steadily_late: usize,
     /// The turn moves on once in so many epochs.

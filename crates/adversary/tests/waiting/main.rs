@@ -2,10 +2,10 @@
 //! can do after it.
 #![cfg(test)]
 
-mod allowances;
 mod last_call;
 mod overtime;
 mod settling;
+mod slow_stations;
 mod spoilers;
 
 use basin_adversary::sim::{NodeId, River};

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use basin_reading::Signature;
 
-use super::allowance::Bill;
+use super::attendance::Overtime;
 use super::turns::{Turns, ValidLevel};
 use super::{
-    Allowances, Awaited, Bid, ClosedView, Gathering, Grounded, Hindsight, Instance, Listed,
+    Attendance, Awaited, Bid, ClosedView, Gathering, Grounded, Hindsight, Instance, Listed,
     Proposal, ReportList, Reports, SignedBid, Step, Viewed, authors_of,
 };
 use crate::identity::Identity;
@@ -24,7 +24,7 @@ pub struct Context<'a> {
     /// Whether it may vote on this epoch (C5). If not it only listens.
     pub may_sign: bool,
     pub awaited: Awaited,
-    pub allowances: &'a Allowances,
+    pub attendance: &'a Attendance,
     /// It reads the archive, so it is called only for a bid.
     pub hindsight: &'a dyn Fn(&Instance) -> Hindsight,
 }
@@ -47,7 +47,7 @@ pub struct Choosing {
     lacks_a_level: bool,
     /// It is the second of those, and waits for these stations.
     doubted: Seats,
-    pub bill: Bill,
+    pub overtime: Overtime,
     turns: Turns,
     /// A4: the relays that it keeps back, each with the monotonic time of its bid. `None` once it keeps none.
     unrelayed: Option<Vec<(u64, Bid, Signatures, ValidLevel)>>,
@@ -71,7 +71,7 @@ impl Choosing {
             has_bid: false,
             lacks_a_level: false,
             doubted: Seats::default(),
-            bill: Bill::default(),
+            overtime: Overtime::default(),
             turns: Turns::new(instance),
             unrelayed: Some(Vec::new()),
             is_barred: false,
@@ -137,7 +137,7 @@ impl Choosing {
         if !self.turns.are_alike(self.seat) {
             self.relay_all(at);
         }
-        self.read_the_meters(at);
+        self.note_the_overtime(at.now);
         let next_turn_ms = self.next_end().map(|(end_ms, _)| at.now.unix_ms_at(end_ms));
         let to_sign =
             [self.closes_at_ms(at), self.bids_at_ms(at), next_turn_ms, self.relays_at_ms(at)];
@@ -200,24 +200,13 @@ impl Choosing {
         self.views.contains_key(&self.seat)
     }
 
-    /// The stations for whose reports it has yet to close.
-    fn late(&self, at: Context) -> Seats {
-        let is_waiting = at.may_sign && !(self.has_closed() || self.gathering.is_full());
-        let late = at.awaited.stations.without(self.gathering.reports().authors());
-        if is_waiting { late } else { Seats::default() }
-    }
-
     fn closes_at_ms(&self, at: Context) -> Option<u64> {
-        let closes_at_ms = || self.gathering.closes_at_ms(at.now, self.late(at), at.allowances);
-        (!self.has_closed()).then(closes_at_ms)?
+        (!self.has_closed()).then(|| self.gathering.closes_at_ms(at.now, at.awaited.stations))?
     }
 
-    fn read_the_meters(&mut self, at: Context) {
-        let (now, late) = (at.now, self.late(at).without(self.gathering.batched()));
+    fn note_the_overtime(&mut self, now: Now) {
         let doubted = if self.owes_a_first_bid() { self.doubted } else { Seats::default() };
-        let since = |from_ms: Option<u64>| now.unix_ms.checked_sub(from_ms?);
-        self.bill.wait.read(late, || since(self.gathering.pays_from_ms(now)));
-        self.bill.overtime.read(doubted, || since(self.gathering.last_call_ms(now)));
+        self.overtime.note(doubted, || now.unix_ms.checked_sub(self.gathering.last_call_ms(now)?));
     }
 
     /// A2: signs the authors of the reports that it holds.
@@ -281,7 +270,7 @@ impl Choosing {
         let (instance, ends_ms) = (self.instance(), self.instance().overtime_ends_ms());
         let last_call_ms = self.gathering.last_call_ms(at.now).unwrap_or(ends_ms);
         let station = instance.roster.station_key(seat);
-        let has_overtime = station.is_some_and(|it| at.allowances.has_overtime(&it));
+        let has_overtime = station.is_some_and(|it| at.attendance.has_overtime(&it));
         if has_overtime { ends_ms.max(last_call_ms) } else { last_call_ms }
     }
 

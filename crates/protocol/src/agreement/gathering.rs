@@ -13,7 +13,7 @@ use basin_reading::{NodeKey, Signature};
 
 use super::last_call::LastCall;
 use super::tick::HeldStations;
-use super::{Allowances, Begun, Instance, Report, ReportList, Reports};
+use super::{Begun, Instance, Report, ReportList, Reports};
 use crate::machine::Now;
 use crate::offence::Offence;
 use crate::seats::{Seat, Seats};
@@ -125,11 +125,6 @@ impl Gathering {
         }
     }
 
-    /// The stations whose reports have come, and are not checked yet.
-    pub(super) fn batched(&self) -> Seats {
-        self.batch.iter().flat_map(BTreeMap::keys).copied().collect()
-    }
-
     /// From now on it checks each report as it comes.
     pub(super) fn end_batching(&mut self) {
         self.check_batch();
@@ -205,35 +200,21 @@ impl Gathering {
         Some(by_the_reports_ms.max(by_the_clock_ms))
     }
 
-    /// A2: from when stations pay for the wait. Like the last call, that rests on a quorum of them. Otherwise
-    /// liars and one honest station whose clock is ahead could have a fast witness charge all the timely ones.
-    pub(super) fn pays_from_ms(&self, now: Now) -> Option<u64> {
-        let ticked_ms = self.last_call.ticked_ms(&self.instance, now)?;
-        Some(self.late_from_ms(now)?.max(ticked_ms + self.instance.hops_ms(1)))
-    }
-
     /// A2: when the whole wait is over, if that is known yet.
     pub(super) fn last_call_ms(&self, now: Now) -> Option<u64> {
         self.last_call.ends_ms(&self.instance, now)
     }
 
-    /// A2: when it may close on fewer reports than that, if these stations are `late`. `None` until more has come.
-    pub(super) fn closes_at_ms(
-        &self,
-        now: Now,
-        late: Seats,
-        allowances: &Allowances,
-    ) -> Option<u64> {
+    /// A2: when it may close on fewer reports than that. `None` until more has come.
+    pub(super) fn closes_at_ms(&self, now: Now, awaited: Seats) -> Option<u64> {
         if self.reports.authors().len() < self.instance.roster.quorum().honest_alone() {
             return None;
         }
         let late_from_ms = self.late_from_ms(now)?;
-        if late.is_empty() {
+        if awaited.without(self.reports.authors()).is_empty() {
             return Some(late_from_ms);
         }
-        let limit_ms = allowances.wait_limit_ms(&self.instance, late);
-        let paid_ms = limit_ms.and_then(|it| Some(self.pays_from_ms(now)? + it));
-        let waited_ms = paid_ms.into_iter().chain(self.last_call_ms(now)).min()?;
+        let waited_ms = self.last_call_ms(now)?;
         Some(late_from_ms.max(waited_ms))
     }
 

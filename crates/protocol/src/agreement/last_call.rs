@@ -40,11 +40,6 @@ impl LastCall {
         Some(if waited_ms <= last_call_ms { last_call_ms } else { waited_ms + roster.delta_ms() })
     }
 
-    /// When the tick had come for a quorum of stations.
-    pub fn ticked_ms(&self, instance: &Instance, now: Now) -> Option<u64> {
-        Some(self.waited_ms(instance, now)?.saturating_sub(wait_ms(instance)))
-    }
-
     fn waited_ms(&self, Instance { roster, .. }: &Instance, now: Now) -> Option<u64> {
         let mut times = Vec::from_iter(roster.stations.iter().filter_map(|it| self.0.get(&it.key)));
         times.sort_unstable();

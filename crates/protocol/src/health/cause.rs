@@ -60,8 +60,6 @@ pub enum Cause {
     Vacant,
     /// It has lately given a signature share that does not verify.
     BadShare,
-    /// It has kept the witness waiting so often that its late reports are no longer waited for (A2).
-    NoAllowance,
 }
 
 impl Cause {
@@ -71,7 +69,6 @@ impl Cause {
             Self::Flagged(_) | Self::BadShare => State::Flagged,
             Self::NoKey | Self::Unconfirmed | Self::LostShare => State::NoShare,
             Self::Slow { .. } | Self::Unsteady | Self::Unusable | Self::Unreported => State::Late,
-            Self::NoAllowance => State::Late,
             Self::GaugeFault | Self::Uncalibrated => State::NoGauge,
             Self::Unheard | Self::Vacant => State::Offline,
         }

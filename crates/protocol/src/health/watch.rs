@@ -37,8 +37,6 @@ struct Seen {
     restarted_ms: Option<u64>,
     /// The last epoch in which it gave a bad signature share.
     spoiled: Option<Epoch>,
-    /// It has used up its allowance for lateness.
-    is_used_up: bool,
     /// Its state at the last judgement, and when that began.
     judged: Option<(State, u64)>,
 }
@@ -79,11 +77,6 @@ impl Watch {
 
     pub fn on_bad_share(&mut self, view: View, from: NodeKey) {
         self.0.entry(from).and_modify(|seen| seen.spoiled = Some(view.epoch()));
-    }
-
-    /// These stations, and no others, have used up their allowance for lateness.
-    pub fn on_used_up(&mut self, stations: &[NodeKey]) {
-        self.0.iter_mut().for_each(|(key, seen)| seen.is_used_up = stations.contains(key));
     }
 
     pub fn on_report(&mut self, view: View, from: NodeKey, epoch: Epoch, report: Report) {
@@ -181,7 +174,6 @@ impl Watch {
                 }
                 None => (flaw(view, &member.key).map(Cause::Flagged))
                     .or_else(|| seen.lateness(roster))
-                    .or(seen.is_used_up.then_some(Cause::NoAllowance))
                     .unwrap_or(Cause::Reporting),
             };
             let since_ms = seen.date(view, cause.state());

@@ -49,7 +49,6 @@ impl Node {
             let signed = recent.find(|it| turn.ledger.signed_mm(*it).is_some());
             let signed = signed.or(self.health.last_reading);
             self.health.last_reading = signed;
-            self.health.watch.on_used_up(&witness.allowances.used_up());
             let seen = self.health.watch.judge(view, &witness.checked_reports(epoch));
             let report = HealthReport { vitals, votes, signed, keys, list, ..seen };
             let signed = Signed::new(report, roster.scope, witness.identity());

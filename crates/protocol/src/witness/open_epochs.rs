@@ -169,7 +169,7 @@ impl Witness {
         work: impl FnOnce(&mut Choosing, Context) -> Result<Vec<(Seat, Step)>, E>,
     ) -> Result<Vec<Effect>, E> {
         let roster = view.known.rosters.at(epoch);
-        let (mut awaited, generation) = (self.allowances.awaited(roster), roster.generation);
+        let (mut awaited, generation) = (self.attendance.awaited(roster), roster.generation);
         awaited.witnesses = self.left_out.wanted(roster, awaited.witnesses);
         let is_barred = awaited_by(view, epoch).is_some();
         let is_open = self.open(view, epoch).is_some();
@@ -180,9 +180,9 @@ impl Witness {
         let may_sign = !sits_out(view, epoch)
             && Epochs(view).voting_roster(Span::one(epoch)).is_some()
             && view.may_vote(Slots::Epochs(Span::one(epoch)));
-        let (now, allowances) = (view.now, &self.allowances);
+        let (now, attendance) = (view.now, &self.attendance);
         let at =
-            Context { now, may_sign, awaited, allowances, hindsight: &|it| view.hindsight(it) };
+            Context { now, may_sign, awaited, attendance, hindsight: &|it| view.hindsight(it) };
         let send = |(witness, step): (Seat, Step)| {
             let to = vec![roster.witnesses[usize::from(witness)].key];
             Effect::to_witnesses(to, ToWitness::Choosing { epoch, generation, step })
@@ -263,8 +263,7 @@ impl Witness {
             let authors = choosing.gathering.reports().authors();
             let (heard, is_signed) =
                 ((authors, choosing.viewers()), view.ledger.signed_mm(epoch).is_some());
-            self.allowances.settle(choosing.instance(), heard, &choosing.bill, is_signed);
-            effects.extend(self.allowances.save(epoch).map(Effect::Act));
+            self.attendance.settle(choosing.instance(), heard, &choosing.overtime, is_signed);
             effects.extend(self.review_the_left_out(view, &choosing));
             self.stations_heard = authors.len();
             let is_new_page = epoch.is_multiple_of(Page::EPOCHS);

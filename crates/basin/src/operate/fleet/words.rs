@@ -34,9 +34,6 @@ pub fn why(cause: Option<Cause>, says: Option<&Vitals>) -> String {
         Cause::LostShare => "it says that it holds no share of the key".into(),
         Cause::Slow { delay_ms } => format!("its reports come about {delay_ms} ms after the tick"),
         Cause::Unsteady => quoting("its reports keep stopping and starting", gauge_fault),
-        Cause::NoAllowance => {
-            "it has used up its allowance for lateness, so the witnesses hardly wait for it".into()
-        }
         Cause::Unusable => quoting("its reports miss their epochs, or are badly signed", warning),
         Cause::Unreported => quoting(
             "is connected but not reporting: it has just started, or check its clock",

@@ -126,15 +126,15 @@ fn a2_r3_reports_outlast_a_roster_that_comes_within_their_epoch() {
 
 #[test]
 fn a2_a_member_is_awaited_until_it_is_unheard_in_two_epochs_that_have_a_quorum() {
-    let (mut allowances, roster) = (Allowances::default(), instance().roster);
+    let (mut attendance, roster) = (Attendance::default(), instance().roster);
     let awaited = [5, 4, 5, 6].map(|heard| {
-        allowances.settle(
+        attendance.settle(
             &instance(),
             (Seats::all(heard), Seats::all(3)),
             &Default::default(),
             true,
         );
-        let Awaited { stations, witnesses } = allowances.awaited(&roster);
+        let Awaited { stations, witnesses } = attendance.awaited(&roster);
         (stations.len(), witnesses.len())
     });
     assert_eq!(awaited, [(8, 4), (8, 4), (5, 3), (6, 3)]);

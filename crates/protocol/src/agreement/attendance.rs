@@ -1,12 +1,12 @@
 //! Whose report or view a witness waits for, and for how long (A2, A3).
 //!
 //! A member is *awaited* if it was heard in one of the last two epochs, since a radio stalls for less
-//! than a period. Up to the last call, a station is awaited only for as long as it can pay by the [`tariff`].
+//! than a period.
 //!
-//! **Why liars cannot drain an honest station's balance.** A station pays only for the time that its own
-//! report was missing, counted from when the reports proved it to be late.
+//! **Why no station loses the wait up to the last call.** Liars that hold their reports back look just like
+//! honest radios that are slow, and without those radios' reports the liars could set the level.
 //!
-//! **Why the overtime is free.** It is all that stops a large lie, and honest radios can be slow for hours.
+//! **Why the overtime is hard to lose.** It is all that stops a large lie, and honest radios can be slow for hours.
 //! So a station loses it only for making epochs late. If its report came that takes three, since liars
 //! can make the first ones late by spoiling the signing, until the coordinators have found them out (S7).
 
@@ -16,15 +16,9 @@ use std::sync::Arc;
 use basin_reading::{Epoch, Member, NodeKey};
 
 use super::Instance;
-use super::tariff::{self, Spent};
-use crate::machine::{Action, Label, Saved};
 use crate::roster::KnownRoster;
 use crate::seats::{Seat, Seats};
-use crate::statement::{load, put};
 
-const LABEL: &str = "allowances";
-/// A restart forgives what was spent in so many epochs at most.
-const EPOCHS_BETWEEN_SAVES: u64 = 12;
 /// A bit for each of the last two epochs.
 const BOTH_EPOCHS: u8 = 0b11;
 const LATE_EPOCHS_TO_FORFEIT: u8 = 3;
@@ -38,19 +32,16 @@ pub struct Awaited {
     pub witnesses: Seats,
 }
 
-/// What each station has spent. One without an account has a full balance.
-pub type Accounts = BTreeMap<NodeKey, Spent>;
-
-/// For how long each station has held up one kind of wait.
+/// For how long each station has kept a witness waiting past one epoch's last call.
 #[derive(Default)]
-pub(super) struct Meter {
+pub struct Overtime {
     running: Seats,
     waited_ms: BTreeMap<Seat, u64>,
 }
 
-impl Meter {
-    /// The wait has lasted so long, and goes on for the `late`.
-    pub fn read(&mut self, late: Seats, waited_ms: impl FnOnce() -> Option<u64>) {
+impl Overtime {
+    /// The overtime has lasted so long, and goes on for the `late`.
+    pub(super) fn note(&mut self, late: Seats, waited_ms: impl FnOnce() -> Option<u64>) {
         let running = std::mem::replace(&mut self.running, late);
         if let Some(waited_ms) = (!running.is_empty()).then(waited_ms).flatten() {
             self.waited_ms.extend(running.iter().map(|seat| (seat, waited_ms)));
@@ -58,44 +49,30 @@ impl Meter {
     }
 }
 
-/// What the stations owe for one epoch.
-#[derive(Default)]
-pub struct Bill {
-    pub(super) wait: Meter,
-    pub(super) overtime: Meter,
-}
-
 /// A witness that has just started awaits all.
 #[derive(Default)]
-pub struct Allowances {
+pub struct Attendance {
     /// In which of the last two epochs each member went unheard. The lowest bit is the newer.
     unheard: BTreeMap<NodeKey, u8>,
     /// The peers that have sent what no honest node does, since the last epoch closed.
     offenders: BTreeSet<NodeKey>,
-    accounts: Accounts,
-    saved: Accounts,
     /// For each station, the last late epoch that gave it overtime, and how many count against it.
     late_epochs: BTreeMap<NodeKey, (Epoch, u8)>,
 }
 
-impl Allowances {
-    pub fn new(saved: &Saved) -> Self {
-        let accounts: Accounts = load(saved, LABEL).next().unwrap_or_default();
-        Self { saved: accounts.clone(), accounts, ..Self::default() }
-    }
-
+impl Attendance {
     /// The wait is for honest radios. A station that floods is throttled, so its reports come late.
     pub fn on_offence(&mut self, peer: NodeKey) {
         self.offenders.insert(peer);
     }
 
-    /// Notes whose reports and views came in an epoch, and charges its bill. An epoch in which the witness
+    /// Notes whose reports and views came in an epoch, and who made it late. An epoch in which the witness
     /// heard no quorum of stations may say more of the witness than of the others, and does not count.
     pub fn settle(
         &mut self,
         instance: &Instance,
         (authors, viewers): (Seats, Seats),
-        bill: &Bill,
+        overtime: &Overtime,
         is_signed: bool,
     ) {
         let (roster, offenders) = (&instance.roster, std::mem::take(&mut self.offenders));
@@ -103,7 +80,7 @@ impl Allowances {
             return;
         }
         for (seat, key) in keys(&roster.stations).filter(|_| !is_signed) {
-            if let Some(waited_ms) = bill.overtime.waited_ms.get(&seat)
+            if let Some(waited_ms) = overtime.waited_ms.get(&seat)
                 && self.has_overtime(key)
             {
                 let was_in_vain =
@@ -123,21 +100,6 @@ impl Allowances {
             Vec::from_iter(keys(it.0).map(|(seat, key)| (*key, shifted(key, seat) & BOTH_EPOCHS)))
         });
         self.unheard = unheard.into_iter().flatten().filter(|it| it.1 != 0).collect();
-        let accounts = keys(&roster.stations).map(|(seat, key)| {
-            let (spent, waited_ms) = (self.spent(key), bill.wait.waited_ms.get(&seat));
-            let spent =
-                waited_ms.map_or(spent, |ms| tariff::charge(spent, *ms, instance.wait_ms()));
-            (*key, if authors.contains(seat) { tariff::earn(spent) } else { spent })
-        });
-        self.accounts = accounts.filter(|it| it.1 > 0).collect();
-    }
-
-    /// The write that is due as this epoch closes. A healthy reach has none.
-    pub fn save(&mut self, epoch: Epoch) -> Option<Action> {
-        (epoch.is_multiple_of(EPOCHS_BETWEEN_SAVES) && self.accounts != self.saved).then(|| {
-            self.saved.clone_from(&self.accounts);
-            put(Label(LABEL.into()), &self.saved)
-        })
     }
 
     pub fn awaited(&self, roster: &KnownRoster) -> Awaited {
@@ -147,26 +109,10 @@ impl Allowances {
         Awaited { stations: among(&roster.stations), witnesses: among(&roster.witnesses) }
     }
 
-    /// A2: for how long the richest of these stations can pay. `None` if that is until the last call.
-    pub(super) fn wait_limit_ms(&self, instance: &Instance, late: Seats) -> Option<u64> {
-        let late = keys(&instance.roster.stations).filter(|it| late.contains(it.0));
-        tariff::limit_ms(late.map(|(_, key)| self.spent(key)).min()?, instance.wait_ms())
-    }
-
     /// A3: whether this station is awaited past the last call. One that went unheard lately may well be dead.
     pub(super) fn has_overtime(&self, station: &NodeKey) -> bool {
         let late_epochs = self.late_epochs.get(station).map_or(0, |(_, count)| *count);
         self.unheard(station) == 0 && late_epochs < LATE_EPOCHS_TO_FORFEIT
-    }
-
-    /// The stations that have used up their allowance, for the operator to see.
-    pub fn used_up(&self) -> Vec<NodeKey> {
-        let used_up = self.accounts.iter().filter(|(_, it)| tariff::is_empty(**it));
-        used_up.map(|(key, _)| *key).collect()
-    }
-
-    fn spent(&self, station: &NodeKey) -> Spent {
-        self.accounts.get(station).copied().unwrap_or_default()
     }
 
     fn unheard(&self, member: &NodeKey) -> u8 {

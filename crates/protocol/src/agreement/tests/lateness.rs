@@ -1,20 +1,19 @@
-//! What a station pays for being late, and for how long it is then awaited.
+//! For how long a station that is often late is awaited.
 
 use super::*;
 use crate::fixture::PERIOD_MS;
-use crate::machine::{Action, Saved};
 
 const LAST_CALL_MS: u64 = PERIOD_MS * 3 / 8;
 
 impl Rig {
-    /// Closes the epoch, and begins it anew with the balances that are left.
+    /// Closes the epoch, and begins it anew with what the witness remembers.
     fn settle(&mut self, epoch: Epoch, is_signed: bool) {
-        let Self { choosing, mut allowances, awaited, .. } =
+        let Self { choosing, mut attendance, awaited, .. } =
             std::mem::replace(self, Self::awaiting(0..0));
         let authors = choosing.gathering.reports().authors();
         let instance = Instance { epoch, ..instance() };
-        allowances.settle(&instance, (authors, Seats::all(4)), &choosing.bill, is_signed);
-        (self.allowances, self.awaited) = (allowances, awaited);
+        attendance.settle(&instance, (authors, Seats::all(4)), &choosing.overtime, is_signed);
+        (self.attendance, self.awaited) = (attendance, awaited);
     }
 
     /// An epoch in which five stations are timely and these are so late. Returns when the witness closed.
@@ -40,76 +39,17 @@ impl Rig {
 }
 
 #[test]
-fn a2_stations_that_are_always_late_get_a_few_whole_waits_and_then_none() {
+fn a2_stations_that_are_always_late_are_awaited_until_the_last_call_in_every_epoch() {
     let mut rig = Rig::awaiting(0..8);
-    let closings = [(); 9].map(|()| rig.with_late(5..8, 2000));
-    assert_eq!(closings[..6], [LAST_CALL_MS; 6]);
-    assert_eq!(closings[7..], [DELTA_MS; 2]);
-    assert_eq!(rig.allowances.used_up().len(), 3);
-    assert_eq!(rig.with_late(0..2, 2000), LAST_CALL_MS, "the timely stations have paid");
-}
-
-#[test]
-fn a2_a_station_earns_a_whole_wait_in_64_epochs_and_a_short_one_much_sooner() {
-    let closings = [8, 68].map(|timely_epochs| {
-        let mut rig = Rig::awaiting(0..8);
-        (0..9).for_each(|_| _ = rig.with_late(5..8, 2000));
-        (0..timely_epochs).for_each(|_| _ = rig.with_late(0..0, 0));
-        assert_eq!(rig.allowances.used_up(), []);
-        rig.with_late(5..8, 2000)
-    });
-    assert!((LAST_CALL_MS / 2..LAST_CALL_MS * 2 / 3).contains(&closings[0]), "{closings:?}");
-    assert_eq!(closings[1], LAST_CALL_MS);
-}
-
-/// Its report is among those that are checked only at Δ.
-#[test]
-fn a2_a_station_in_debt_is_not_fined_for_a_timely_report_beside_others_that_are_late() {
-    let mut rig = Rig::awaiting(0..8);
-    (0..9).for_each(|_| _ = rig.with_late(5..8, 2000));
-    (0..6).for_each(|_| _ = rig.with_late(6..8, 2000));
-    assert_eq!(rig.allowances.used_up().len(), 2);
-}
-
-#[test]
-fn a2_nothing_is_spent_on_a_report_that_is_a_little_late_or_is_not_needed() {
-    let mut rig = Rig::awaiting(0..8);
-    for _ in 0..20 {
-        assert_eq!(rig.with_late(5..8, 2 * DELTA_MS), 2 * DELTA_MS);
-        assert_eq!(rig.with_late(7..8, 2000), 0);
-        assert!(rig.allowances.save(0).is_none());
+    for late_ms in [2000, LAST_CALL_MS - 1, 2 * DELTA_MS] {
+        let closings_ms = [(); 30].map(|()| rig.with_late(5..8, late_ms));
+        assert_eq!(closings_ms, [late_ms.min(LAST_CALL_MS); 30]);
     }
+    assert_eq!(rig.with_late(7..8, 2000), 0, "the last report is not needed");
 }
 
 #[test]
-fn a2_a_fast_clock_neither_charges_a_timely_station_nor_shortens_what_a_late_one_has_paid_for() {
-    let waits_ms = [0, 2000].map(|clock_ahead_ms| {
-        let mut rig = Rig::awaiting(0..8);
-        for _ in 0..6 {
-            rig.with_late(5..8, 2000);
-        }
-        rig.clock_ahead_ms = clock_ahead_ms;
-        rig.with_late(5..8, 2000)
-    });
-    assert!(waits_ms[0] > 4 * DELTA_MS && waits_ms[1] == waits_ms[0] - HOP_MS, "{waits_ms:?}");
-    let mut rig = Rig { clock_ahead_ms: 2000, ..Rig::awaiting(0..8) };
-    rig.with_late(5..8, HOP_MS - 1);
-    assert!(rig.allowances.save(0).is_none());
-}
-
-#[test]
-fn a2_a_restart_does_not_fill_the_balances() {
-    let mut rig = Rig::awaiting(0..8);
-    (0..9).for_each(|_| _ = rig.with_late(5..8, 2000));
-    let Some(Action::Put(label, bytes)) = rig.allowances.save(0) else { panic!("it is not saved") };
-    let saved = Saved::from_iter([(label, bytes)]);
-    assert!(crate::saved::check(&saved).is_ok());
-    rig.allowances = Allowances::new(&saved);
-    assert_eq!(rig.with_late(5..8, 2000), DELTA_MS);
-}
-
-#[test]
-fn a3_a_level_in_doubt_is_held_back_for_stations_that_have_no_allowance_left() {
+fn a3_only_a_level_in_doubt_is_held_back_for_stations_that_the_others_views_lack() {
     let mut rig = Rig::awaiting(0..8);
     (0..9).for_each(|_| _ = rig.with_late(5..8, 2000));
     assert!(rig.in_a_flood(10, 3000, true) < 2 * DELTA_MS);
