@@ -1,6 +1,6 @@
 //! A closed reach has no further epochs, so a server awaits none, and needs no witness to serve the rest (O16).
 
-use basin_reading::Epoch;
+use basin_reading::{Epoch, ReachPhase};
 
 use crate::Archive;
 use crate::present::Confirmed;
@@ -16,8 +16,22 @@ impl Archive {
         self.schedule().epoch_at(time_ms).min(self.closed_from().unwrap_or(Epoch::MAX))
     }
 
+    pub fn phase(&self) -> ReachPhase {
+        let Some(closing) = self.roster_at(Epoch::MAX).filter(|it| !it.is_open()) else {
+            return ReachPhase::Open;
+        };
+        closing.phase(self.present_ms(), self.newest_page().map(|it| it.page.last_epoch))
+    }
+
+    /// Whether the reach has no further readings.
     pub fn has_closed(&self) -> bool {
-        self.closed_from().is_some_and(|it| self.schedule().tick_ms(it) <= self.present_ms())
+        self.phase().has_ended()
+    }
+
+    /// Whether it holds every outcome from its newest reading to the closing. No witness can then have
+    /// news for it, and none may be awake to say so.
+    pub fn holds_the_end(&self) -> bool {
+        self.closed_from().is_some_and(|end| self.holds_all_between_latest_and(end))
     }
 
     /// Whether it holds the last page. That proves that there is no news, whatever any clock says.
@@ -28,8 +42,11 @@ impl Archive {
 
     /// What the witnesses would confirm for ever.
     pub(crate) fn confirmed_for_good(&self) -> Option<Confirmed> {
-        let (first_open, roster) =
-            (self.closed_from().filter(|_| self.is_final())?, self.roster_at(Epoch::MAX)?);
+        let first_open = match self.phase() {
+            ReachPhase::Open | ReachPhase::Closing | ReachPhase::AwaitingLastPage => return None,
+            ReachPhase::Closed => self.closed_from()?,
+        };
+        let roster = self.roster_at(Epoch::MAX)?;
         let time_ms = self.present_ms();
         Some(Confirmed { roster, time_ms, clocks_ms: Vec::new(), first_open, is_complete: true })
     }

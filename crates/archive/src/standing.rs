@@ -123,7 +123,8 @@ impl Archive {
         if was_current.load(Relaxed) && !status.is_outside {
             return true;
         }
-        let is_current = (status.caught_up || self.is_final()) && self.holds_all_since_latest();
+        let is_current =
+            (status.caught_up && self.holds_all_since_latest()) || self.holds_the_end();
         was_current.fetch_or(is_current, Relaxed);
         is_current
     }
@@ -155,7 +156,8 @@ impl Archive {
         if !self.lacks_no_news() {
             return false;
         }
-        let is_whole = was_whole.load(Relaxed)
+        // Nor does anybody owe it history.
+        let is_whole = (was_whole.load(Relaxed) && !(status.is_outside && self.has_closed()))
             || status.copies_no_history
             || self.holds_all(self.first_kept()..self.first_not_due())
             || self.lacks_only_what_a_recovery_left();
@@ -163,7 +165,8 @@ impl Archive {
         is_whole
             && !self.awaits_its_first_epoch()
             && !self.is_stranded()
-            && (self.is_final() || (status.caught_up && !status.is_off_duty))
+            && !status.is_off_duty
+            && (status.caught_up || self.holds_the_end())
             && self.fault().is_none()
     }
 

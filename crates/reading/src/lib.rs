@@ -20,6 +20,8 @@ mod key;
 #[cfg(feature = "roster")]
 mod page;
 #[cfg(feature = "roster")]
+mod phase;
+#[cfg(feature = "roster")]
 mod place;
 #[cfg(feature = "roster")]
 mod present;
@@ -53,6 +55,8 @@ pub use endorsement::Endorsement;
 pub use key::{BadKey, BadSignature, GroupKey, Signature};
 #[cfg(feature = "roster")]
 pub use page::{Page, SignedPage};
+#[cfg(feature = "roster")]
+pub use phase::ReachPhase;
 #[cfg(feature = "roster")]
 pub use place::{BadPlace, Datum, Degrees, Position};
 #[cfg(feature = "roster")]

@@ -84,7 +84,8 @@ async fn seek_while_behind(reach: &Arc<Reach>, relays: &[String]) {
 
 async fn attend(reach: Arc<Reach>, source: String) {
     let poll = async {
-        loop {
+        // Nothing follows the last page, and a question in every period would cost data for ever.
+        while !(reach.archive.is_final() && reach.archive.keyed().is_some()) {
             match learn_rosters_and_key(&reach, &source).await {
                 Ok(()) => sleep(period(&reach)).await,
                 Err(fault) => rest_after(fault, &reach, &source, period(&reach)).await,

@@ -3,6 +3,7 @@
 //! There is one collection, whose locations are the reaches. CoverageJSON has no place for signatures,
 //! so these answers are the relay's word. Nor has it one for `unknown`, so a span with a gap is refused.
 
+use std::cmp::Reverse;
 use std::io;
 use std::iter::{self, once};
 use std::ops::Range;
@@ -124,6 +125,8 @@ fn describe(api: &Api, base: &Base) -> Value {
     let bbox =
         boxes.reduce(|a, b| [a[0].min(b[0]), a[1].min(b[1]), a[2].max(b[2]), a[3].max(b[3])]);
     let since = api.archives.values().filter_map(since).min();
+    let until = api.archives.values().map(until).collect::<Option<Vec<_>>>();
+    let until = until.and_then(|all| all.into_iter().max());
     json!({
         "id": "levels",
         "title": "River levels",
@@ -134,7 +137,7 @@ fn describe(api: &Api, base: &Base) -> Value {
         ],
         "extent": {
             "spatial": { "bbox": [bbox.unwrap_or([-180.0, -90.0, 180.0, 90.0])], "crs": CRS84 },
-            "temporal": { "interval": [[since, null]], "trs": GREGORIAN },
+            "temporal": { "interval": [[since, until]], "trs": GREGORIAN },
         },
         "data_queries": {
             "locations": query("locations", GEO_JSON),
@@ -149,6 +152,12 @@ fn describe(api: &Api, base: &Base) -> Value {
 /// The time of a reach's earliest outcome here.
 fn since(archive: &Archive) -> Option<String> {
     Some(format!("{:.3}", timestamp(archive.schedule().tick_ms(archive.earliest_epoch()?))))
+}
+
+/// The time of a reach's last epoch, once its closing is enacted.
+fn until(archive: &Archive) -> Option<String> {
+    let last = archive.closed_from()?.saturating_sub(1);
+    Some(format!("{:.3}", timestamp(archive.schedule().tick_ms(last))))
 }
 
 fn parameters(zero: &str) -> Value {
@@ -175,8 +184,9 @@ struct Unfiltered {
 
 async fn locations(State(api): State<Arc<Api>>, _: Params<Unfiltered>, sharing: Sharing) -> Answer {
     let in_force = |it: &Archive| it.roster_in_force().map(|it| (it.recovery(), it.generation));
-    let rosters =
-        Vec::from_iter(api.archives.values().map(|it| (in_force(it), it.earliest_epoch())));
+    let rosters = Vec::from_iter(
+        api.archives.values().map(|it| (in_force(it), it.earliest_epoch(), it.closed_from())),
+    );
     sharing.answer("locations", rosters, || list_locations(&api)).await
 }
 
@@ -190,7 +200,7 @@ fn list_locations(api: &Api) -> Answer {
             "properties": {
                 "name": name,
                 "label": name,
-                "datetime": format!("{}/..", since(archive).as_deref().unwrap_or("..")),
+                "datetime": ([since(archive), until(archive)].map(|it| it.unwrap_or("..".into())).join("/")),
                 // A cache may keep this list, so its links name no host.
                 "edrqueryendpoint": format!("/v1/edr/collections/levels/locations/{name}"),
                 "parameter-name": [PARAMETER],
@@ -248,7 +258,8 @@ async fn location(Reach(archive): Reach, Params(query): Params<Query>) -> Answer
     series(archive, &query).await
 }
 
-/// The series of the reach that is nearest to a point, if that is near.
+/// The series of the reach that is nearest to a point, of those that are near and ran in the span.
+/// A reach may have been closed and commissioned anew at the same place, and then the later one answers.
 async fn position(State(api): State<Arc<Api>>, Params(query): Params<Query>) -> Answer {
     query.check()?;
     let point = query.coords.as_deref().and_then(parse_point);
@@ -259,12 +270,36 @@ async fn position(State(api): State<Arc<Api>>, Params(query): Params<Query>) -> 
         (across * y.to_radians().cos()).hypot(north - y)
     };
     let placed = api.archives.values().filter_map(|it| Some((distance(place(it)?), it)));
-    let (degrees, nearest) = (placed.min_by(|a, b| a.0.total_cmp(&b.0)))
-        .ok_or_else(|| Refusal::not_found("no reach has a position yet: ask by location"))?;
-    if degrees * KM_PER_DEGREE > NEAR_KM {
-        return Ok(Cache::Never.on(StatusCode::NO_CONTENT));
+    let placed = Vec::from_iter(placed);
+    if placed.is_empty() {
+        return Err(Refusal::not_found("no reach has a position yet: ask by location"));
     }
-    series(nearest.clone(), &query).await
+    let mut near = Vec::new();
+    for (degrees, archive) in placed.into_iter().filter(|it| it.0 * KM_PER_DEGREE <= NEAR_KM) {
+        if ran_in(archive, query.datetime.as_deref())? {
+            near.push((
+                degrees,
+                Reverse(
+                    archive.closed_from().map_or(u64::MAX, |it| archive.schedule().tick_ms(it)),
+                ),
+                archive,
+            ));
+        }
+    }
+    match near.into_iter().min_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1))) {
+        Some((.., nearest)) => series(nearest.clone(), &query).await,
+        None => Ok(Cache::Never.on(StatusCode::NO_CONTENT)),
+    }
+}
+
+/// Whether a reach can have levels in the span. Without a span, the question is of the present.
+fn ran_in(archive: &Archive, datetime: Option<&str>) -> Result<bool, Refusal> {
+    let asked = asked_epochs(archive, datetime)?;
+    let first = archive.keyed().map_or(0, |it| it.first_epoch);
+    Ok(match datetime {
+        None => !archive.has_closed(),
+        Some(_) => first < asked.end && archive.closed_from().is_none_or(|end| asked.start < end),
+    })
 }
 
 fn parse_point(text: &str) -> Option<[f64; 2]> {

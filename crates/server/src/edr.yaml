@@ -35,7 +35,7 @@ paths:
         default: { $ref: "#/components/responses/Refusal" }
   /collections/levels/position:
     get:
-      summary: The levels of the reach whose reference section is nearest to a point, within 50 km
+      summary: The levels of the reach whose reference section is nearest to a point, of those within 50 km that ran in the span
       parameters:
         - { name: coords, in: query, required: true, schema: { type: string }, example: POINT(-99.16 30.05) }
         - $ref: "#/components/parameters/datetime"

@@ -9,6 +9,7 @@ use anyhow::Result;
 use basin_archive::Status;
 use basin_protocol::roster::Rosters;
 use basin_protocol::{Identity, Role};
+use basin_reading::Epoch;
 use basin_reading::warning::Warning;
 use tracing::info;
 
@@ -68,11 +69,16 @@ impl Departed<'_> {
             self.publish_saved(served)?;
         }
         self.erase_secrets(&served.rosters)?;
-        // A closed reach has no news to follow (O16), but a node that had left before may lack its last readings.
-        if !served.archive.is_final() || self.plan.leavers_pins(&served.rosters).exists() {
-            self.follow_from_outside(served)?;
-        }
-        served.archive.publish_status(Status { warnings: vec![Warning::Departed], ..outside() });
+        // Even in a closed reach, since it may have been away for the last readings (O16).
+        self.follow_from_outside(served)?;
+        let last_roster = served.archive.roster_at(Epoch::MAX).filter(|it| !it.is_open());
+        let has_served_to_the_end =
+            last_roster.is_some_and(|it| it.members().any(|it| it.name == self.plan.name));
+        served.archive.publish_status(Status {
+            is_off_duty: self.plan.role == Role::Station && !has_served_to_the_end,
+            warnings: vec![Warning::Departed],
+            ..outside()
+        });
         Ok(())
     }
 
