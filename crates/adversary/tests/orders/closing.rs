@@ -66,23 +66,26 @@ fn o16_a_witness_that_has_missed_the_closing_learns_of_it_from_those_at_rest() {
 
 #[test]
 fn o16_nodes_that_were_away_for_the_closing_get_the_last_readings_and_then_rest() {
-    return_after_the_closing(1000);
+    return_after_the_closing(1000, World::restart);
 }
 
-/// After a day a node rests as soon as it learns of the closing.
 #[test]
-#[should_panic(expected = "lacks outcomes")]
-fn known_issue_nodes_that_were_away_for_two_days_get_the_last_readings_too() {
-    return_after_the_closing(2 * 17_280);
+fn o16_nodes_that_were_away_for_two_days_get_the_last_readings_too() {
+    return_after_the_closing(2 * 17_280, World::restart);
 }
 
-fn return_after_the_closing(epochs: u64) {
+#[test]
+fn o16_nodes_that_come_back_empty_after_the_closing_get_its_history() {
+    return_after_the_closing(1000, |world, id| world.restart_on(id, Default::default()));
+}
+
+fn return_after_the_closing(epochs: u64, come_back: fn(&mut World, NodeId)) {
     let (mut world, absent) = (World::signing(Plan::of(6, 5)), [0, 10]);
     world.run_epochs(3);
     absent.iter().for_each(|id| world.crash(*id));
     let end = close(&mut world);
     run_to(&mut world, end + epochs);
-    absent.iter().for_each(|id| world.restart(*id));
+    absent.iter().for_each(|id| come_back(&mut world, *id));
     world.run_epochs(6);
     for id in absent {
         let (own, whole) = (&world.node(id).disk, &world.node(6).disk);

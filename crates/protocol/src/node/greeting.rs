@@ -180,7 +180,10 @@ impl Node {
             self.stir();
         }
         let log = &self.known.log;
-        let is_to_a_witness = self.known.peers.get(&from).is_some_and(|it| it.is_witness);
+        // A node at rest has no peers (O16), and must hide no lock for that.
+        let is_to_a_witness = self.known.peers.get(&from).is_some_and(|it| it.is_witness)
+            || (self.winding.is_at_rest
+                && self.known.rosters.newest().witness_seat(&from).is_some());
         let witness = self.witness.as_ref().filter(|_| is_to_a_witness);
         let (held_locks, record_locks) = witness.map(|it| it.locks()).unwrap_or_default();
 

@@ -31,8 +31,11 @@ impl Station {
         self.is_released = true;
         let notice =
             Action::Notice(Severity::Info, "has left the reach, and holds no share".into());
-        let erased = self.wipes.all().chain(self.holder.erase_all());
-        erased.chain([notice, Action::DestroyIdentity]).collect()
+        self.erase_shares().into_iter().chain([notice, Action::DestroyIdentity]).collect()
+    }
+
+    pub fn erase_shares(&mut self) -> Vec<Action> {
+        self.wipes.all().chain(self.holder.erase_all()).collect()
     }
 
     pub fn upkeep(&mut self, view: View) -> Vec<Effect> {
