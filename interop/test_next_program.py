@@ -93,6 +93,23 @@ def test_a_founder_without_a_key_follows_witnesses_that_have_changed(tmp_path, m
             wait_for("the next program", station.with_name("started").exists)
 
 
+def test_a_closed_reach_holds_up_no_change(tmp_path, monkeypatch):
+    version, program = next_program(tmp_path, monkeypatch)
+    program.write_text(NEXT.format(python=sys.executable, version=version, refused="nobody"))
+    with small_basin(tmp_path, reaches=2, witnesses=5, period_ms=600) as basin:
+        basin.up()
+        (orders := tmp_path / "close.csv").write_text("action,reach,value\nclose,r02,for-good\n")
+        basin.command("swap", f"--list={orders}")
+        names = [*basin.plan.witness_names(), *basin.plan.station_names("r01"), "relay1"]
+        marks = [basin.config_file(it).with_name("started") for it in names]
+        witnesses = basin.pids(basin.plan.witness_names())
+        try:
+            with running(BASIN, "set", basin.directory, f"--wire-version={version}"):
+                wait_for("every node of r01", lambda: all(it.exists() for it in marks))
+        finally:
+            kill_and_wait(witnesses)
+
+
 class Split(Exception):
     """A reach's witnesses speak two wire formats."""
 

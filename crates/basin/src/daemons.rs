@@ -76,7 +76,7 @@ impl Command {
 }
 
 /// Root's files would lock the service out of its own directory, so root does not run another user's process.
-fn refuse_root(command: &str, config: &Path) -> Result<()> {
+pub fn refuse_root(command: &str, config: &Path) -> Result<()> {
     if !geteuid().is_root() {
         return Ok(());
     }

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::notices::change_or_beat;
 use crate::reach::{Fault, Lacks, Reach, lock};
-use crate::{bridge, mend, report_gaps, reports, seek, voucher};
+use crate::{bridge, key_proof, mend, report_gaps, reports, seek, voucher};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 const OPEN_TIMEOUT: Duration = Duration::from_secs(4);
@@ -84,6 +84,7 @@ async fn attend(reach: Arc<Reach>, source: String) {
     let work = [
         follow(reach, source).boxed(),
         voucher::run(reach, source).boxed(),
+        key_proof::renew(reach, source).boxed(),
         report_gaps::fill_from_a_witness(reach, source).boxed(),
         join(greet(reach, source), mend::run(reach, source)).map(drop).boxed(),
     ];
@@ -183,7 +184,7 @@ pub async fn rest_after(fault: Fault, reach: &Arc<Reach>, source: &str, rest: Du
             tracing::warn!(%reach, source, %fault, "put the newest rosters beside the charter");
             sleep(SLOWEST_RETRY).await;
         }
-        Fault::Unsaved => sleep(SLOWEST_RETRY).await,
+        Fault::Unsaved | Fault::OldProof => sleep(SLOWEST_RETRY).await,
         Fault::Client(_) | Fault::UnknownDatum => {
             tracing::debug!(%reach, source, %fault, "lost a source");
             sleep(rest).await;

@@ -22,6 +22,7 @@ mod disk;
 pub mod export;
 mod follow;
 pub mod in_order;
+mod key_proof;
 mod late_reports;
 pub mod leaver;
 mod mend;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use basin_api::ReportedEvents;
 use basin_api::client::{Client, ClientError};
+use basin_api::wire::ProofJson;
 use basin_residents::{AlertMemory, Borrower};
 use bytes::Bytes;
 use tokio::time::{sleep, timeout};
@@ -16,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use crate::follow::{admit, rest_after};
 use crate::notices::next_beat;
 use crate::reach::{Fault, Reach};
-use crate::{mend, reports};
+use crate::{key_proof, mend, reports};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(8);
 const ALERTS_TIMEOUT: Duration = Duration::from_secs(3);
@@ -76,7 +77,13 @@ async fn listen(reach: &Arc<Reach>, peer: &str) -> Result<(), Fault> {
     let (mut events, patience) =
         (ReportedEvents::new(events), period.saturating_mul(3).saturating_add(RETRY));
     loop {
-        admit(reach, &reports::next_event(reach, &mut events, patience).await?).await?;
+        let event = reports::next_event(reach, &mut events, patience).await?;
+        match admit(reach, &event).await {
+            Err(Fault::OldProof) => {
+                key_proof::take_old(reach, peer, event.json::<ProofJson>()?.proof.0).await?
+            }
+            admitted => admitted?,
+        }
         sleep(EVENT_PAUSE).await;
     }
 }

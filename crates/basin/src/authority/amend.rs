@@ -11,6 +11,7 @@ use futures_util::future::join_all;
 
 use super::newcomers::start;
 use super::office::{Office, OfficeArgs};
+use super::register::Register;
 use super::request::{Action, Request};
 use super::sheet;
 use super::unverified_status::{Answer, Hearsay};
@@ -76,7 +77,7 @@ pub struct MoveArgs {
 
 pub async fn set(args: SetArgs) -> Result<()> {
     let office = Office::open(&args.office)?;
-    let reaches = office.registers.iter().filter(|it| it.newest().annex.closed_from.is_none());
+    let reaches = Register::open_among(&office.registers);
     let reaches =
         args.reach.map_or_else(|| reaches.map(|it| it.reach()).collect(), |reach| vec![reach]);
     let requests = args.settings.requests(args.reach)?;
@@ -91,7 +92,7 @@ pub async fn set(args: SetArgs) -> Result<()> {
 /// `DIR/authority.key` may be the only copy of the key of every reach that has not got the new one.
 fn advise_on_keys(office: &Office, new: NodeKey) {
     let mut others = Vec::new();
-    for reach in office.plan.reaches() {
+    for reach in Register::open_among(&office.registers).map(Register::reach) {
         let rosters = CharterFile::load_rosters(&office.layout.charter(reach));
         if !rosters.is_ok_and(|it| it.newest().settings.authority == new) {
             others.push(reach.to_string());
@@ -117,7 +118,10 @@ pub async fn relocate_member(args: MoveArgs) -> Result<()> {
     ensure!(neighbour.is_none(), "another process of this basin has the address {address}");
     let old = office.plan.site(name)?;
     let (new, is_witness) = (old.at(to), old.role == Role::Witness);
-    let (_locks, mut couriers) = office.couriers(&old.reaches).await?;
+    let action = Action::Move { name: name.clone(), peer: address.clone(), http: address.clone() };
+    let requests = office.route(&[action.into()]).await?;
+    let reaches = Vec::from_iter(requests.iter().filter_map(|it| it.reach));
+    let (_locks, mut couriers) = office.couriers(&reaches).await?;
     let is_signed = |courier: &Courier| {
         courier.register.member(name).is_some_and(|it| it.peer == address && it.http == address)
     };
@@ -128,8 +132,6 @@ pub async fn relocate_member(args: MoveArgs) -> Result<()> {
             "{name} could not listen on {address}, so nothing is signed"
         );
     }
-    let action = Action::Move { name: name.clone(), peer: address.clone(), http: address.clone() };
-    let requests = office.route(&[action.into()]).await?;
     if is_witness {
         let unmoved = couriers.iter_mut().filter(|it| !is_signed(it));
         in_each(unmoved, async |it| await_others(it, name).await).await?;

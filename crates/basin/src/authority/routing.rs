@@ -47,7 +47,9 @@ fn reaches_of(
     if let Some(reach) = request.reach {
         ensure!(!scope.is_empty(), "this basin has no reach {reach}");
     }
-    let is_open = |it: &&Register| it.newest().annex.closed_from.is_none();
+    let open = || Register::open_among(registers);
+    let mut live = scope.clone();
+    prefer(&mut live, |reach| open().any(|it| it.reach() == reach));
     let homes = |name: &str, among: &[ReachId]| {
         let brings_it = |it: &&Request| it.action.newcomer().is_some_and(|it| it.name() == name);
         let joined = earlier.iter().filter(brings_it).filter_map(|it| it.reach);
@@ -67,10 +69,11 @@ fn reaches_of(
         Some(name) => {
             let mut reaches = homes(name, &scope)?;
             // Nor does a closed reach replace or move the witness that it had in common with others.
-            if reaches.len() > 1 {
-                reaches.retain(|reach| {
-                    registers.iter().filter(is_open).any(|it| it.reach() == *reach)
-                });
+            prefer(&mut reaches, |reach| open().any(|it| it.reach() == reach));
+            if matches!(request.action, Action::Move { .. }) {
+                let has_left =
+                    |it: &Register| it.member(name).is_none() && it.last_named(name).is_some();
+                prefer(&mut reaches, |reach| !open().any(|it| it.reach() == reach && has_left(it)));
             }
             let is_a_station_of = |register: &Register| {
                 register.last_named(name).is_some_and(|it| !register.is_witness(&it.key))
@@ -98,22 +101,17 @@ fn reaches_of(
                     );
                     vec![reach]
                 }
-                _ if scope.len() == 1 => scope,
+                _ if live.len() == 1 => live,
                 _ => bail!(
                     "the name {name} does not tell which reach it is to join: give the `reach`"
                 ),
             }
         }
-        None if matches!(request.action, Action::Set(Change::Recalibrate(_)))
-            && scope.len() > 1 =>
-        {
+        None if matches!(request.action, Action::Set(Change::Recalibrate(_))) && live.len() > 1 => {
             bail!("a datum or a position is of one reach: give the `reach`")
         }
         // A row for every reach is not for those that have closed.
-        None if request.reach.is_none() => {
-            registers.iter().filter(is_open).map(Register::reach).collect()
-        }
-        None => scope,
+        None => live,
     };
     let named = request.without.iter().map(|name| homes(name, &reaches));
     let named = named.collect::<Result<Vec<_>>>()?;
@@ -126,6 +124,13 @@ fn reaches_of(
         return Ok(reaches.into_iter().filter(|it| named.contains(&vec![*it])).collect());
     }
     Ok(reaches)
+}
+
+/// Keeps the wanted ones, if there are any. Otherwise all stay, so that the request is refused with a reason.
+fn prefer(reaches: &mut Vec<ReachId>, is_wanted: impl Fn(ReachId) -> bool) {
+    if reaches.iter().any(|it| is_wanted(*it)) {
+        reaches.retain(|it| is_wanted(*it));
+    }
 }
 
 fn list(reaches: &[ReachId]) -> String {

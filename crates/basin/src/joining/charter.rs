@@ -131,12 +131,13 @@ impl Args {
             |it: &Member| it.peer != MemberEntry::NO_ADDRESS && reach_of(&it.name).is_none();
         let newcomers =
             Vec::from_iter(confirmed.values().filter(|it| is_witness(it) && !was_seated(it)));
-        let mut panels = Vec::from_iter(registers.iter().map(|register| {
-            let mut panel =
-                Vec::from_iter(register.rosters().newest().witnesses.iter().map(|it| &**it));
-            panel.sort_by_key(|it| &it.name);
-            panel
-        }));
+        let mut panels =
+            Vec::from_iter(Register::current_among(registers).into_iter().map(|register| {
+                let mut panel =
+                    Vec::from_iter(register.rosters().newest().witnesses.iter().map(|it| &**it));
+                panel.sort_by_key(|it| &it.name);
+                panel
+            }));
         panels.dedup();
         let named = |name: &String| {
             let mut known = panels.iter().flatten().chain(&newcomers).copied();

@@ -48,10 +48,12 @@ impl Enrolment {
     /// since this enrolment must be signed by an authority that the desk knew, or has been `given`.
     fn check_new_charters(&self, given: Option<NodeKey>, all: &[(PathBuf, Courier)]) -> Result<()> {
         let (known, new): (Vec<_>, Vec<_>) = all.iter().partition(|(_, it)| self.has(&it.register));
-        let known = Vec::from_iter(known.iter().map(|(_, it)| it.register.rosters()));
-        let ever = known.iter().flat_map(|it| it.since(0)).map(|it| it.settings.authority);
+        let known = Vec::from_iter(known.iter().map(|(_, it)| &it.register));
+        let ever =
+            known.iter().flat_map(|it| it.rosters().since(0)).map(|it| it.settings.authority);
         let ever = BTreeSet::from_iter(ever);
-        let present = known.iter().map(|it| it.newest().settings.authority).chain(given);
+        let current = Register::current_among(known.iter().copied());
+        let present = current.iter().map(|it| it.newest().settings.authority).chain(given);
         let unused = Some(self.authority).filter(|it| !ever.contains(it));
         let present = BTreeSet::from_iter(present.chain(unused));
         for (path, Courier { register, .. }) in new {
@@ -100,7 +102,11 @@ impl Reach {
             );
         }
         let kept = key.map_or("no key yet".into(), |_| format!("key in {}", pin.display()));
-        let doubt = if answered == 0 { " (no witness answers for it)" } else { "" };
+        let doubt = match (courier.register.newest().is_open(), answered) {
+            (false, _) => " (closed)",
+            (true, 0) => " (no witness answers for it)",
+            (true, _) => "",
+        };
         note(format_args!("{reach}: roster {generation}, {kept}{doubt}"));
         let later = courier.register.rosters().since(1).iter().flat_map(|it| &it.amendment);
         let amendments = later.map(|it| Encoded(encode(it).into())).collect();
@@ -134,7 +140,8 @@ pub async fn run(args: Args) -> Result<()> {
     let fetched = in_each(couriers, async |(path, it)| Reach::fetch(&path, it, handed_out).await);
     let (reaches, registers): (_, Vec<_>) = fetched.await?.into_iter().unzip();
 
-    let rosters = Vec::from_iter(registers.iter().map(Register::newest));
+    let rosters =
+        Vec::from_iter(Register::current_among(&registers).into_iter().map(Register::newest));
     let mut authorities = BTreeSet::from_iter(rosters.iter().map(|it| it.settings.authority));
     ensure!(
         given.is_some() || authorities.len() < 2,

@@ -34,8 +34,8 @@ pub struct Args {
     name: String,
     #[command(flatten)]
     options: Options,
-    /// For a witness or relay: the reaches to serve [default: all, or for a witness that is a member
-    /// somewhere, those that name it]
+    /// For a witness or relay: the reaches to serve [default: all, or for a witness those that name
+    /// it, or else all open ones]
     #[arg(long, value_name = "REACH,…", value_delimiter = ',')]
     reaches: Vec<ReachId>,
     /// Keep the site's files here, and run it without systemd [default: /var/lib/basin/nodes/NAME]
@@ -179,8 +179,10 @@ impl Args {
             }
         }
         let names_it = |(_, it): &(_, Register)| it.member(&self.name).is_some();
-        if named.is_empty() && self.role == Role::Witness && chosen.iter().any(names_it) {
-            chosen.retain(names_it);
+        if named.is_empty() && self.role == Role::Witness {
+            // A closed reach seats no further witness, which would therefore never get its history.
+            let is_a_member = chosen.iter().any(names_it);
+            chosen.retain(|it| if is_a_member { names_it(it) } else { it.1.newest().is_open() });
         }
         Ok(chosen)
     }

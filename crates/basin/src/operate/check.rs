@@ -23,6 +23,7 @@ use crate::joining::applicant::Applicant;
 use crate::joining::sandbox;
 use crate::shared::desk_files::reach_of;
 use crate::shared::system::{note, say};
+use crate::upkeep::taking_over;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -63,6 +64,15 @@ impl Kind {
         best.filter(|it| score(it) > 0).context("it has no key of any configuration: give --as")
     }
 
+    fn role(self) -> Option<Role> {
+        match self {
+            Self::Station => Some(Role::Station),
+            Self::Witness => Some(Role::Witness),
+            Self::Relay => Some(Role::Relay),
+            Self::Dam | Self::Residents | Self::Charter => None,
+        }
+    }
+
     fn keys(self) -> &'static [&'static str] {
         match self {
             Self::Station => &["identity", "peer", "charter", "sensor", "relays"],
@@ -82,6 +92,9 @@ pub fn run(args: Args) -> Result<()> {
         let (file, mut findings) = (path.display(), Findings::default());
         let kind = args.kind.map_or_else(|| Kind::of(path), Ok);
         let kind = kind.and_then(|kind| findings.examine(kind, path).map(|()| kind));
+        let kind = kind.and_then(|kind| {
+            kind.role().map_or(Ok(()), |role| taking_over::check(role, path)).map(|()| kind)
+        });
         findings.errors.extend(kind.as_ref().err().map(|it| format!("{it:#}")));
         findings.notes.iter().for_each(|it| note(format_args!("{file}: note: {it}")));
         findings

@@ -13,8 +13,8 @@ use basin_api::client::{Client, ClientError};
 use basin_api::wire::{ReportedJson, StatusJson, Verdict};
 use basin_cluster::Role;
 use basin_dam::DEFAULT_MAX_BOUND_MM;
-use basin_reading::{Grade, GroupKey, Page, Reading, Roster};
-use basin_relay::export::{has_ended_unsigned, verdicts};
+use basin_reading::{Epoch, Grade, GroupKey, Page, ReachPhase, Reading, Roster};
+use basin_relay::export::{has_ended_unsigned, verdicts, vouched_closing};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
@@ -193,6 +193,7 @@ struct Survey {
     /// In force.
     roster: Option<Arc<Roster>>,
     page: Option<Page>,
+    closed_from: Option<Epoch>,
     answers: Vec<(Server, Result<StatusJson, ClientError>)>,
     taken_ms: u64,
     /// Whether the reach has stopped since a reading that is new by the clock here, if that is known.
@@ -210,8 +211,7 @@ impl Survey {
         let is_seated = |server: &&Server| {
             let is_member =
                 |roster: &Arc<Roster>| roster.members().any(|it| it.name == server.name);
-            server.is(Role::Relay)
-                || roster.as_ref().is_none_or(|it| is_member(it) && it.annex.closed_from.is_none())
+            server.is(Role::Relay) || roster.as_ref().is_none_or(|it| is_member(it) && it.is_open())
         };
         let taken_ms = now_ms();
         let ask =
@@ -220,6 +220,7 @@ impl Survey {
 
         let mut survey = Self {
             key: reach.key(),
+            closed_from: reach.closed_from(),
             reach,
             roster,
             page: None,
@@ -234,11 +235,28 @@ impl Survey {
             let servers: Vec<_> = survey.views().map(|(it, _)| it.address.as_str()).collect();
             survey.page = newest_page(&client, survey.reach.id, key, &servers).await;
         }
+        survey.learn_of_a_closing(&client).await;
         // A slow clock takes an old reading for a new one, as it passes that reading's time.
-        if let Some(latest) = survey.latest().filter(|it| !survey.is_stale(*it)) {
+        if let Some(latest) = survey.latest().filter(|it| !survey.is_stale(*it))
+            && !survey.has_closed()
+        {
             survey.has_stopped = survey.has_stopped_since(latest, &client).await;
         }
         survey
+    }
+
+    /// Without rosters, the voucher tells of a closing. With them, the witnesses are asked for a last
+    /// page that no relay has shown.
+    async fn learn_of_a_closing(&mut self, client: &Client) {
+        let (id, Some(key)) = (self.reach.id, self.key) else { return };
+        if self.reach.rosters.is_none() && self.closed_from.is_none() {
+            let servers = Vec::from_iter(self.views().map(|(it, _)| it.address.clone()));
+            self.closed_from = vouched_closing(client, id, &key, &servers).await;
+        }
+        if let (ReachPhase::AwaitingLastPage, Some(roster)) = (self.phase(), &self.roster) {
+            let witnesses = Vec::from_iter(roster.witnesses.iter().map(|it| it.http.as_str()));
+            self.page = newest_page(client, id, &key, &witnesses).await.or(self.page.take());
+        }
     }
 
     /// A server that was given by its address comes with no roster to check them by, so its word must do.
@@ -370,15 +388,28 @@ impl Survey {
         self.views().filter_map(|(_, view)| self.verified(view)).max_by_key(|it| it.epoch)
     }
 
+    fn phase(&self) -> ReachPhase {
+        let last_paged = self.page.as_ref().map(|it| it.last_epoch);
+        ReachPhase::of(self.closed_from, self.reach.schedule, self.taken_ms, last_paged)
+    }
+
     fn has_closed(&self) -> bool {
-        self.roster.as_ref().is_some_and(|it| it.annex.closed_from.is_some())
+        self.phase().has_ended()
     }
 
     fn row(&self) -> Row {
         let views: Vec<_> = self.counted().map(|(_, view)| view).collect();
         let latest = self.latest();
-        let state = match latest {
-            _ if self.has_closed() => "closed",
+        let state = match self.phase() {
+            ReachPhase::Open | ReachPhase::Closing => self.state_of_signing(latest, &views),
+            ReachPhase::AwaitingLastPage => "awaits its last page",
+            ReachPhase::Closed => "closed",
+        };
+        self.summarise(self.reach.id.to_string(), latest, &views, state)
+    }
+
+    fn state_of_signing(&self, latest: Option<Reading>, views: &[&StatusJson]) -> &'static str {
+        match latest {
             _ if views.is_empty() && !self.not_serving().is_empty() => "not served",
             _ if views.is_empty() => "no server answers",
             None if self.roster.is_some() && !self.hears_a_witness() => NO_WITNESS,
@@ -395,8 +426,7 @@ impl Survey {
                 Some(false) => "signing",
                 None => "CANNOT TELL",
             },
-        };
-        self.summarise(self.reach.id.to_string(), latest, &views, state)
+        }
     }
 
     fn server_rows(&self) -> Vec<Row> {
@@ -432,7 +462,8 @@ impl Survey {
             epoch: latest.map(|reading| reading.epoch),
             level_mm: latest.map(|reading| reading.level_mm),
             age_ms: dated.map(|reading| self.taken_ms.saturating_sub(reading.time_ms)),
-            stations_heard: median(members.map(|view| view.stations_heard)),
+            // Just after a resize, the count is still that of the last roster.
+            stations_heard: median(members.map(|view| view.stations_heard.min(view.stations))),
             stations: of(|view| view.stations),
             recent_missed: of(|view| view.recent_missed),
             recent_unknown: of(|view| view.recent_unknown),
@@ -492,7 +523,7 @@ impl Survey {
             .chain(orders)
             .chain(self.lack_of_witnesses())
             .chain(self.cause.clone())
-            .chain(self.river())
+            .chain(self.river().filter(|_| !self.has_closed()))
             .map(|it| format!("{}: {it}", self.reach.id));
         let strangers = Some(self.not_serving().join(", ")).filter(|names| !names.is_empty());
         let unserved = strangers.map(|names| format!("{} is not served by {names}", self.reach.id));

@@ -65,7 +65,8 @@ pub async fn export(ExportArgs { source, dates }: ExportArgs) -> Result<()> {
     let (reach, key) = source.one_keyed_reach().await?;
     let servers = reach.servers.iter().map(|server| server.address.clone()).collect();
     let roster = reach.rosters.as_ref().map(|it| it.in_force(now_ms()).shared());
-    let export = Export { reach: reach.id, schedule: reach.schedule, key, servers, roster };
+    let (schedule, closed_from) = (reach.schedule, reach.closed_from());
+    let export = Export { reach: reach.id, schedule, key, servers, roster, closed_from };
     let (mut out, mut progress) =
         (BufWriter::new(io::stdout().lock()), Progress::new(reach.schedule));
     let show = |next, all: &_| progress.show(next, all);

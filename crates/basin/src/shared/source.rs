@@ -16,9 +16,10 @@ use basin_node::{CharterFile, MemberEntry};
 use basin_protocol::log::check_head;
 use basin_protocol::roster::{BadRoster, Rosters};
 use basin_protocol::statement::decode;
-use basin_reading::{GroupKey, Page, ReachId, Roster, Schedule, SignedPage};
+use basin_reading::{Epoch, GroupKey, Page, ReachId, ReachPhase, Roster, Schedule, SignedPage};
 use basin_relay::bridge;
 use futures_util::future::join_all;
+use serde::Deserialize;
 
 use crate::shared::desk_files::Enrolment;
 use crate::shared::system::{note, now_ms};
@@ -55,7 +56,17 @@ pub struct Reach {
     pub servers: Vec<Server>,
     /// Those in a basin's directory. Of a server that was given by its address, none are known.
     pub rosters: Option<Rosters>,
+    /// By the word of a server that was given by its address, where its word is taken for the key too.
+    said_to_close: Option<Epoch>,
     trust: Trust,
+}
+
+/// An entry of `/v1/reaches`.
+#[derive(Deserialize)]
+pub struct Listed {
+    #[serde(flatten)]
+    pub reach: ReachJson,
+    pub closed_from: Option<Epoch>,
 }
 
 #[derive(Clone)]
@@ -111,7 +122,7 @@ impl SourceArgs {
 
     async fn reaches_of_server(&self) -> Result<Vec<Reach>> {
         let address = &self.source;
-        let listed: Vec<ReachJson> = Client::new(REQUEST_TIMEOUT)
+        let listed: Vec<Listed> = Client::new(REQUEST_TIMEOUT)
             .get_json(address, "/v1/reaches")
             .await
             .with_context(|| format!("cannot ask {address} for its reaches"))?;
@@ -125,16 +136,20 @@ impl SourceArgs {
             answer.success().with_context(|| format!("{address} cannot give {wanted} now"))?;
         }
         ensure!(!listed.is_empty(), "{address} knows no reach that has a key yet");
-        ensure!(listed.iter().all(|it| it.period_ms > 0), "{address} gives a reach a period of 0");
+        ensure!(
+            listed.iter().all(|it| it.reach.period_ms > 0),
+            "{address} gives a reach a period of 0"
+        );
         if self.keys.is_none() {
             note(format_args!("note: taking {address}'s word for the keys; --keys pins them"));
         }
         let server = Server { name: address.clone(), address: address.clone(), role: None };
-        let reach = |listed: ReachJson| Reach {
+        let reach = |Listed { reach: listed, closed_from }| Reach {
             id: listed.reach,
             schedule: listed.schedule(),
             servers: vec![server.clone()],
             rosters: None,
+            said_to_close: closed_from.filter(|_| self.keys.is_none()),
             trust: Trust::Key(Box::new(listed.public_key)),
         };
         Ok(listed.into_iter().map(reach).collect())
@@ -165,6 +180,7 @@ impl Reach {
             schedule: rosters.schedule(),
             servers: servers.collect(),
             rosters: Some(rosters),
+            said_to_close: None,
             trust: Trust::Pins(pins.collect()),
         })
     }
@@ -190,7 +206,7 @@ impl Reach {
             let trust = Trust::Pins(pins.map(|it| dir.join(it)).into());
             let (schedule, servers) =
                 (rosters.schedule(), [members_now(&rosters), relays.clone()].concat());
-            Self { id, schedule, servers, rosters: Some(rosters), trust }
+            Self { id, schedule, servers, rosters: Some(rosters), said_to_close: None, trust }
         };
         let reaches = join_all(charters.into_iter().map(of_charter)).await;
         (!reaches.is_empty()).then_some(reaches).ok_or(fault)
@@ -228,15 +244,11 @@ impl Reach {
         let Some(known) = self.rosters.clone().filter(|_| self.key().is_none()) else {
             return self;
         };
-        let (client, path) = (Client::new(REQUEST_TIMEOUT), self.path("proofs/key"));
+        let client = Client::new(REQUEST_TIMEOUT);
         let rosters = follow_rosters(&client, known, &[]).await;
-        let witnesses = rosters.newest().witnesses.iter();
-        let answers =
-            join_all(witnesses.map(|it| client.get_json::<ProofJson>(&it.http, &path))).await;
-        let records = answers.into_iter().flatten().filter_map(|it| decode(&it.proof.0).ok());
-        let settled = records.filter(|record| check_head(record, &rosters, None) == Ok(true));
-        let newest = settled.max_by_key(|record| record.generation);
-        if let Some(key) = newest.and_then(|it| it.value.state.founding?.group_key()) {
+        let witnesses =
+            Vec::from_iter(rosters.newest().witnesses.iter().map(|it| it.http.as_str()));
+        if let Some(key) = proven_key(&client, &rosters, &witnesses).await {
             self.trust = Trust::Key(Box::new(key));
         }
         self
@@ -255,9 +267,38 @@ impl Reach {
         holders.into_values().max_by_key(|&(count, _)| count).map(|(_, key)| key)
     }
 
+    /// The first epoch that the reach never has, if its closing is known.
+    pub fn closed_from(&self) -> Option<Epoch> {
+        self.rosters.as_ref().map_or(self.said_to_close, |it| it.newest().annex.closed_from)
+    }
+
     pub fn path(&self, leaf: &str) -> String {
         format!("/v1/reaches/{}/{leaf}", self.id)
     }
+}
+
+/// The key by the newest record that the witnesses have settled (K4).
+async fn proven_key(client: &Client, rosters: &Rosters, servers: &[&str]) -> Option<GroupKey> {
+    let path = format!("/v1/reaches/{}/proofs/key", rosters.charter().reach);
+    let answers = join_all(servers.iter().map(|it| client.get_json::<ProofJson>(it, &path))).await;
+    let records = answers.into_iter().flatten().filter_map(|it| decode(&it.proof.0).ok());
+    let settled = records.filter(|record| check_head(record, rosters, None) == Ok(true));
+    settled.max_by_key(|record| record.generation)?.value.state.founding?.group_key()
+}
+
+/// A reach's phase. Only on the day after a closing are its witnesses and `others` asked, for its last page.
+pub async fn phase_of(rosters: &Rosters, others: &[String]) -> ReachPhase {
+    let (client, roster) = (Client::new(REQUEST_TIMEOUT), rosters.newest());
+    let witnesses = roster.witnesses.iter().map(|it| &it.http);
+    let servers = Vec::from_iter(witnesses.chain(others).map(String::as_str));
+    let mut last_paged = None;
+    if roster.phase(now_ms(), None) == ReachPhase::AwaitingLastPage
+        && let Some(key) = proven_key(&client, rosters, &servers).await
+    {
+        let page = newest_page(&client, roster.reach, &key, &servers).await;
+        last_paged = page.map(|it| it.last_epoch);
+    }
+    roster.phase(now_ms(), last_paged)
 }
 
 /// A site does not write beside its charter, and every witness in that may have left.

@@ -13,8 +13,8 @@ use basin_api::client::Client;
 use basin_archive::Archive;
 use basin_cluster::Role;
 use basin_node::{OpenReach, Upkeep};
-use basin_reading::Roster;
 use basin_reading::warning::Warning;
+use basin_reading::{ReachPhase, Roster};
 use tokio::time::sleep;
 
 use super::programs::NEXT;
@@ -25,6 +25,8 @@ use crate::shared::versions::Spoken;
 
 /// The witnesses change within this of each other, if their clocks agree.
 const DATE_PAUSE: Duration = Duration::from_millis(50);
+/// Stations that are up sign the last page within so many of the closing.
+const LAST_PAGE_EPOCHS: u64 = 6;
 /// Each costs a station about 350 bytes.
 const QUESTIONS_PER_EPOCH: u32 = 5;
 
@@ -44,13 +46,27 @@ fn is_due(archive: &Archive) -> bool {
     archive.roster_in_force().is_some_and(|it| orders_next(&it))
 }
 
+/// Of a reach whose date has not come. One that is closing can be given no date, and its stations
+/// never change, so it is waited for until they have had their time to sign the last page.
+fn needs_this_format(archive: &Archive) -> bool {
+    let is_running = match archive.phase() {
+        ReachPhase::Open | ReachPhase::Closing => true,
+        ReachPhase::AwaitingLastPage => {
+            let now = archive.schedule().epoch_at(archive.present_ms());
+            archive.closed_from().is_some_and(|end| now < end.saturating_add(LAST_PAGE_EPOCHS))
+        }
+        ReachPhase::Closed => false,
+    };
+    // A reach that has removed this witness, or has yet to add it, does not need it.
+    is_running && !archive.status().is_outside
+}
+
 async fn last_date(upkeep: &Upkeep) {
     loop {
         upkeep.next_program().await;
         let archives = upkeep.reaches().into_iter().map(|it| it.archive);
         let (due, others): (Vec<_>, Vec<_>) = archives.partition(is_due);
-        // A reach that has removed this witness, or has yet to add it, does not need it.
-        let awaited = others.iter().find(|it| !it.status().is_outside).map(Archive::reach);
+        let awaited = others.iter().find(|it| needs_this_format(it)).map(Archive::reach);
         match (due.first(), awaited) {
             (None, _) => {}
             (Some(_), None) => return,

@@ -8,6 +8,7 @@ mod pruning;
 mod readiness;
 mod receipts;
 mod spares;
+pub mod taking_over;
 
 use std::path::Path;
 use std::time::Duration;

@@ -91,6 +91,11 @@ impl Programs {
         self.save_version(OWN).and(failure)
     }
 
+    /// The version that the node runs, if that is an earlier one whose program is installed.
+    pub fn earlier_version(&self) -> Option<u8> {
+        self.saved_version().filter(|it| *it < OWN && self.path(*it).exists())
+    }
+
     fn saved_version(&self) -> Option<u8> {
         fs::read_to_string(&self.version_file).ok()?.trim().parse().ok()
     }

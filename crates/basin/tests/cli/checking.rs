@@ -116,3 +116,18 @@ fn a_witness_does_not_start_on_anothers_identity() {
     let said = String::from_utf8(rig.shell(&start).stderr).unwrap();
     assert!(said.contains("is the identity of w2, not of w1"), "{said}");
 }
+
+/// A node asks the next wire format's program whether it is ready by running its `check`.
+#[test]
+fn a_node_that_runs_as_root_in_another_users_files_is_told_that_it_could_not_start() {
+    let rig = Rig::init(crate::rig::SMALL);
+    let config = "b/nodes/w1/config.toml";
+    if !rig.shell("mkdir -p b/nodes/w1/data; chown 1 b/nodes/w1/data").status.success() {
+        return assert!(std::env::var_os("CI").is_none(), "it takes root");
+    }
+    rig.ok(&format!("check {config}"));
+    let check = format!("{} check $1; exit $?", env!("CARGO_BIN_EXE_basin"));
+    let asked = rig.shell(&format!("sh -c '{check}' witness {config}"));
+    assert!(String::from_utf8(asked.stderr).unwrap().contains("belongs to user 1"));
+    assert!(!asked.status.success());
+}

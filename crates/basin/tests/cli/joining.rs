@@ -3,109 +3,23 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
-use std::thread::{scope, sleep};
+use std::thread::sleep;
 use std::time::Duration;
 
-use basin_cluster::free_ports;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::rig::{Rig, ask, epoch_of, eventually, is_alive, signal, succeeded};
+use crate::rig::{epoch_of, eventually, signal, succeeded};
+use crate::sites::Sites;
 
 const WITNESSES: [&str; 4] = ["w1", "w2", "w3", "w4"];
 const SERVERS: [&str; 5] = ["w1", "w2", "w3", "w4", "relay1"];
 const STATIONS: [&str; 8] =
     ["r01-s01", "r01-s02", "r01-s03", "r02-s01", "r02-s02", "r02-s03", "r01-s04", "r01-s99"];
 
-/// Each site has a directory of its name. All are killed when this is dropped.
-struct Sites {
-    rig: Rig,
-    base_port: u16,
-}
-
-impl Sites {
-    fn address(&self, name: &str) -> String {
-        let index = SERVERS.iter().chain(&STATIONS).position(|it| *it == name).unwrap();
-        format!("127.0.0.1:{}", self.base_port + index as u16)
-    }
-
-    fn joining(&self, desk: &str, name: &str) -> String {
-        let role = match name {
-            "relay1" => "relay",
-            _ if WITNESSES.contains(&name) => "witness",
-            _ => "--sensor sensor.toml station",
-        };
-        format!(
-            "join {desk}/basin.enrolment {role} {name} --dir {name} --address {}",
-            self.address(name)
-        )
-    }
-
-    /// Returns the lines that the sites give the desk.
-    fn join(&self, names: &[&str]) -> String {
-        scope(|scope| {
-            let join = |name| scope.spawn(move || self.rig.ok(&self.joining("desk", name)));
-            let runs = Vec::from_iter(names.iter().copied().map(join));
-            runs.into_iter().map(|it| it.join().unwrap()).collect()
-        })
-    }
-
-    fn await_waiting(&self, names: &[&str]) {
-        eventually("the applicants", || {
-            let waiting: Vec<Value> =
-                serde_json::from_str(&self.rig.ok("waiting desk --json")).unwrap();
-            waiting
-                .iter()
-                .map(|it| it["name"].as_str().unwrap())
-                .eq(names.iter().copied())
-                .then_some(())
-        });
-    }
-
-    fn pid(&self, name: &str) -> Option<i32> {
-        fs::read_to_string(self.rig.path(&format!("{name}/pid"))).ok()?.trim().parse().ok()
-    }
-
-    fn kill(&self, name: &str) {
-        if let Some(pid) = self.pid(name).filter(|it| is_alive(*it)) {
-            signal(pid, Signal::KILL);
-            eventually("its end", || (!is_alive(pid)).then_some(()));
-        }
-    }
-
-    fn get(&self, name: &str, path: &str) -> Value {
-        eventually(&format!("{path} at {name}"), || {
-            let (_, body) = ask(&self.address(name), path).filter(|(status, _)| *status == 200)?;
-            serde_json::from_str(&body).ok()
-        })
-    }
-
-    /// The epoch of a reading that is signed from now on.
-    fn next_reading(&self, name: &str, reach: &str) -> u64 {
-        let latest = || epoch_of(&self.get(name, &format!("/v1/reaches/{reach}/latest")));
-        let before = latest();
-        eventually("a reading", || Some(latest()).filter(|it| *it > before))
-    }
-
-    fn await_log(&self, name: &str, words: &str) {
-        eventually(words, || self.rig.read(&format!("{name}/log")).contains(words).then_some(()));
-    }
-
-    fn await_warning(&self, name: &str, words: &str) {
-        let warnings = || self.get(name, "/v1/reaches/r01/status")["warnings"].to_string();
-        eventually(words, || warnings().contains(words).then_some(()));
-    }
-}
-
-impl Drop for Sites {
-    fn drop(&mut self) {
-        SERVERS.iter().chain(&STATIONS).for_each(|name| self.kill(name));
-    }
-}
-
 #[test]
 fn a_basin_is_built_and_kept_from_enrolment_files_alone() {
-    let sites = Sites { rig: Rig::empty(), base_port: free_ports(13).unwrap() };
+    let sites = Sites::named(&[&SERVERS[..], &STATIONS].concat());
     commission_the_first_reach(&sites);
     let pids = SERVERS.map(|it| sites.pid(it));
     add_a_reach_beside_a_bad_charter(&sites);

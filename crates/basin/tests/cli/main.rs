@@ -4,6 +4,7 @@
 mod authority;
 mod backups;
 mod bad_input;
+mod beside_closed;
 mod calibration;
 mod checking;
 mod commissioning;
@@ -27,6 +28,7 @@ mod recovering;
 mod reputation;
 mod resizing;
 mod rig;
+mod sites;
 mod slips;
 mod sloping_reach;
 mod swaps;

@@ -59,8 +59,14 @@ async fn an_export_fails_if_its_first_page_shows_that_an_earlier_one_exists() {
     let server = Node::keyed(1, &group, first + 72);
     server.hold(&group.history(first..now, &[]));
     let servers = vec![server.member.http.clone()];
-    let export =
-        Export { reach: REACH, schedule: group.schedule, key: group.key(), servers, roster: None };
+    let export = Export {
+        reach: REACH,
+        schedule: group.schedule,
+        key: group.key(),
+        servers,
+        roster: None,
+        closed_from: None,
+    };
     let mut text = Vec::new();
     let result = export.write_to(&mut text).await;
     assert!(audit(&group.key(), Extent::Whole, text.as_slice()).is_err());

@@ -21,8 +21,14 @@ async fn export_under(
     servers: &[Node],
 ) -> (Result<(), ExportError>, Vec<Value>) {
     let servers = servers.iter().map(|server| server.member.http.clone()).collect();
-    let export =
-        Export { reach: REACH, schedule: group.schedule, key: group.key(), servers, roster };
+    let export = Export {
+        reach: REACH,
+        schedule: group.schedule,
+        key: group.key(),
+        servers,
+        roster,
+        closed_from: None,
+    };
     let mut text = Vec::new();
     let result = export.write_to(&mut text).await;
     (result, serde_json::Deserializer::from_slice(&text).into_iter().map(Result::unwrap).collect())
@@ -60,7 +66,14 @@ async fn an_export_between_dates_has_the_whole_pages_that_cover_them() {
     server.hold(&history);
     let export = || {
         let servers = vec![server.member.http.clone()];
-        Export { reach: REACH, schedule: group.schedule, key: group.key(), servers, roster: None }
+        Export {
+            reach: REACH,
+            schedule: group.schedule,
+            key: group.key(),
+            servers,
+            roster: None,
+            closed_from: None,
+        }
     };
     let (mut text, mut done) = (Vec::new(), Vec::new());
     let progress = |next, _: &_| done.push(next - first);

@@ -25,7 +25,7 @@ const FORGERIES: &str = "basin_relay_forgeries_total";
 const HEARD: &str = "basin_relay_witnesses_heard";
 
 /// Longer than the pause between a relay's sweeps of recent epochs, so that it has asked everybody.
-async fn time_to_be_fooled() {
+pub async fn time_to_be_fooled() {
     tokio::time::sleep(Duration::from_secs(2)).await;
 }
 

@@ -11,6 +11,7 @@ use basin_protocol::statement::decode;
 use basin_reading::Member;
 use futures_util::future::join_all;
 
+use super::choice::worth_recovering;
 use crate::authority::bundle::{Bundle, Chain};
 use crate::authority::register::Register;
 use crate::authority::witness_client::{Courier, in_each};
@@ -35,7 +36,11 @@ pub struct CollectArgs {
 impl CollectArgs {
     pub async fn run(self) -> Result<()> {
         let patience = Duration::from_secs(self.timeout_s.into());
-        let collected = in_each(Register::open_all(&self.charters)?, async |register| {
+        let mut registers = Register::open_all(&self.charters)?;
+        if self.charters.is_dir() {
+            registers = worth_recovering(registers, &self.server).await?;
+        }
+        let collected = in_each(registers, async |register| {
             let courier = Courier::new(register, &self.server, patience).await?;
             Ok((Chain::of(&courier.register)?, collect(&courier, &self.server).await?))
         });

@@ -4,6 +4,7 @@
 //! and [`send`] it. At real sites each runs on another machine. [`whole`] takes them all for a basin
 //! that lies in one directory.
 
+mod choice;
 mod collect;
 mod countersign;
 mod order;

@@ -9,6 +9,7 @@ use basin_node::keys::load_identity;
 use basin_protocol::statement::encode;
 use basin_reading::{Member, ReachId};
 
+use super::choice::worth_recovering;
 use super::collect::collect;
 use super::countersign::countersign;
 use super::order::{Checked, hash};
@@ -26,7 +27,7 @@ const START_PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
 pub struct WholeArgs {
-    /// The reaches to recover [default: those of the witnesses in --out, or else all]
+    /// The reaches to recover [default: the open ones of the witnesses in --out, or else all open ones]
     #[arg(long, value_name = "REACHES", value_delimiter = ',')]
     reach: Vec<ReachId>,
     /// A new witness for each of --out, which is provisioned and started
@@ -40,7 +41,7 @@ impl WholeArgs {
     pub async fn run(&self, office: &OfficeArgs) -> Result<()> {
         let (began, office) = (Instant::now(), Office::open(office)?);
         self.terms.check(office.registers.iter(), self.incoming.len())?;
-        let (_locks, mut couriers) = office.couriers(&self.reaches(&office)).await?;
+        let (_locks, mut couriers) = office.couriers(&self.reaches(&office).await?).await?;
         self.check_are_stopped(&office, &couriers).await?;
         // Until the recovery is signed, a witness that works stays where the roster has it.
         let mut moved = Vec::new();
@@ -94,13 +95,16 @@ impl WholeArgs {
         Ok(())
     }
 
-    fn reaches(&self, office: &Office) -> Vec<ReachId> {
+    async fn reaches(&self, office: &Office) -> Result<Vec<ReachId>> {
+        if !self.reach.is_empty() {
+            return Ok(self.reach.clone());
+        }
         let lost = &self.terms.lost;
         let is_hit = |it: &&Register| {
             lost.is_empty() || lost.iter().any(|name| it.last_named(name).is_some())
         };
-        let hit = office.registers.iter().filter(is_hit).map(Register::reach);
-        if self.reach.is_empty() { hit.collect() } else { self.reach.clone() }
+        let hit = office.registers.iter().filter(is_hit).cloned().collect();
+        Ok(worth_recovering(hit, &[]).await?.iter().map(Register::reach).collect())
     }
 
     /// No machine can tell that a witness is gone. But this one may be able to tell that it is not.

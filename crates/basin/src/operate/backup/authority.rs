@@ -57,7 +57,7 @@ fn check_is_the_authority(key: NodeKey, desk: &Path, registers: &[Register]) -> 
     let enrolment = read_toml::<Enrolment>(&Enrolment::path_in(desk)).ok();
     let enrolled = enrolment.filter(|_| registers.is_empty()).map(|it| it.authority);
     ensure!(
-        registers
+        Register::current_among(registers)
             .iter()
             .map(|it| it.newest().settings.authority)
             .chain(enrolled)
@@ -116,8 +116,11 @@ impl Saved {
 fn describe(key: NodeKey, registers: &[Register]) -> Result<()> {
     say(format_args!("The authority's key {key}"))?;
     registers.iter().map(Register::newest).try_for_each(|it| {
-        let remark =
-            if it.settings.authority == key { "" } else { ", WHICH HAS ANOTHER AUTHORITY" };
+        let remark = match (it.is_open(), it.settings.authority == key) {
+            (false, _) => ", which closes it",
+            (true, true) => "",
+            (true, false) => ", WHICH HAS ANOTHER AUTHORITY",
+        };
         say(format_args!("{}: up to roster {}{remark}", it.reach, it.generation))
     })
 }

@@ -43,6 +43,13 @@ pub fn make(config: &Path, output: &Path) -> Result<()> {
         let (id, charter) = (rosters.charter().reach, rosters.charter().scope);
         let pin = pin_path(home.identity, id);
         let (key, dir) = (load_pin(&pin)?, home.archive_dir(id));
+        add_kept_rosters(&mut rosters, &pin);
+        let newest = rosters.newest();
+        let is_a_stranger = !newest.is_open() && newest.members().all(|it| it.name != home.name);
+        if is_a_stranger && !(dir.exists() && has_an_outcome(&dir, id)?) {
+            note(format_args!("{id}: closed without this witness, which has none of its history"));
+            continue;
+        }
         let Some(key) = key.filter(|_| dir.exists()) else {
             if key.is_some() {
                 lost.push(format!("{id} has a key, but there is no {}", dir.display()));
@@ -63,7 +70,6 @@ pub fn make(config: &Path, output: &Path) -> Result<()> {
             writer.add(&proof)?;
         }
         if tally.coverage.ends_long_before(now) {
-            add_kept_rosters(&mut rosters, &pin);
             match newest_paged_epoch(&rosters, &key)? {
                 Some(epoch) => tally.coverage.compare_with(epoch.min(now)),
                 None => note(format_args!(

@@ -6,6 +6,7 @@
 
 mod ask;
 pub mod charters;
+mod closed;
 mod page;
 mod quorum;
 pub mod relays;
@@ -23,6 +24,7 @@ use basin_protocol::roster::Rosters;
 use futures_util::{StreamExt, stream};
 
 use self::charters::Found;
+use self::closed::Ended;
 use self::relays::Relays;
 pub use self::view::ReachView;
 use crate::shared::missing_reaches::warn_of_missing_reaches;
@@ -64,9 +66,15 @@ pub async fn run(args: Args) -> Result<()> {
         relays.await.map_err(|it| found.faults.push(format!("{it:#}"))).unwrap_or_default();
     relays.count_for(&mut views);
     relays.faults().iter().for_each(|it| note(format_args!("warning: {it}")));
+    let ended = Ended::among(&found.reaches, &args.dir).await;
+    ended
+        .iter()
+        .filter(|it| it.awaits_its_last_page)
+        .for_each(|it| note(format_args!("warning: {it}")));
     // A closed pipe must not hide a failed check.
     let said = match args.json {
         true => say(serde_json::to_string_pretty(&views)?),
+        false if views.is_empty() => ended.iter().try_for_each(say),
         false => say(terminal::text(&views, args.reach.is_some())),
     };
     found.check()?;
@@ -83,10 +91,8 @@ pub async fn run(args: Args) -> Result<()> {
 /// Each open reach's health, worst first. It adds the later rosters that it learns to `reaches`.
 pub async fn survey(reaches: &mut [Rosters]) -> Vec<ReachView> {
     let (answers, now_ms) = (ask::all(reaches).await, now_ms());
-    let open = reaches
-        .iter()
-        .zip(answers)
-        .filter(|(it, _)| it.in_force(now_ms).annex.closed_from.is_none());
+    let has_ended = |it: &Rosters| it.newest().phase(now_ms, None).has_ended();
+    let open = reaches.iter().zip(answers).filter(|(it, _)| !has_ended(it));
     let views = open.map(|(it, answers)| (it, ReachView::of(it, answers, now_ms)));
     let views = Vec::from_iter(views.map(|(rosters, view)| with_the_river(rosters, view, now_ms)));
     let mut views: Vec<_> = stream::iter(views).buffered(REACHES_AT_ONCE).collect().await;

@@ -23,6 +23,7 @@ use serde::Deserialize;
 use tokio::sync::watch;
 
 use super::charters::Found;
+use super::closed::Ended;
 use super::relays::Relays;
 use super::view::ReachView;
 use super::{survey, words};
@@ -35,6 +36,7 @@ const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'"
 
 pub(super) struct Fleet {
     pub views: Vec<ReachView>,
+    pub ended: Vec<Ended>,
     pub taken_ms: u64,
     /// What could not be read in the directory.
     pub faults: Vec<String>,
@@ -85,7 +87,8 @@ async fn look(reaches: &mut Vec<Rosters>, dir: &Path, only: Option<ReachId>) -> 
     let mut views = survey(reaches).await;
     let relays = relays.await.map_err(|it| faults.push(format!("{it:#}"))).unwrap_or_default();
     relays.count_for(&mut views);
-    Arc::new(Fleet { views, taken_ms: now_ms(), faults, relay_faults: relays.faults() })
+    let ended = Ended::among(reaches, dir).await;
+    Arc::new(Fleet { views, ended, taken_ms: now_ms(), faults, relay_faults: relays.faults() })
 }
 
 #[derive(Default, Deserialize)]
@@ -140,6 +143,13 @@ pub(super) struct OneReach<'a> {
     pub view: &'a ReachView,
 }
 
+#[derive(Template)]
+#[template(path = "closed.html")]
+struct ClosedReach<'a> {
+    fleet: &'a Fleet,
+    ended: &'a Ended,
+}
+
 async fn overview(State(latest): Latest, Query(filter): Query<Filter>) -> Response {
     let fleet = Arc::clone(&latest.borrow());
     html(&Overview::new(&fleet, filter))
@@ -149,6 +159,9 @@ async fn one_reach(State(latest): Latest, Segments(reach): Segments<String>) -> 
     let fleet = Arc::clone(&latest.borrow());
     match fleet.views.iter().find(|it| it.reach == reach) {
         Some(view) => html(&OneReach { fleet: &fleet, view }),
+        None if let Some(ended) = fleet.ended.iter().find(|it| it.reach.to_string() == reach) => {
+            html(&ClosedReach { fleet: &fleet, ended })
+        }
         None => Refusal::not_found("this fleet has no such reach").into_response(),
     }
 }

@@ -4,6 +4,7 @@ use askama::Template;
 use basin_api::wire::{Encoded, HealthJson};
 use basin_protocol::health::{Cause, HealthReport, Spread, StationHealth, Text, Vitals, Word};
 use basin_protocol::report::{KeyReport, SharingReport};
+use basin_protocol::roster::{Change, Resize};
 use basin_protocol::seats::Seats;
 use basin_protocol::statement::{Signed, encode};
 use basin_reading::warning::Warning;
@@ -12,7 +13,7 @@ use serde_json::json;
 use super::ask::{Absence, Answer};
 use super::page::{Fleet, OneReach, Overview};
 use super::*;
-use crate::authority::fixture::{charter, identity, member, sharing};
+use crate::authority::fixture::{amended, charter, identity, member, sharing};
 
 const EPOCH: u64 = 1000;
 const NOW_MS: u64 = EPOCH * 5000 + 2500;
@@ -93,6 +94,31 @@ fn a_warning_that_names_a_dead_witness_is_shown_if_it_says_more_than_that() {
     });
     let notes = beside(Err(Absence::Starting), 0, report).notes;
     assert!(notes.iter().any(|it| it.contains("`basin vouch`")), "{notes:?}");
+}
+
+#[test]
+fn no_rebuild_is_advised_before_the_stations_have_had_time_to_notice_a_restart() {
+    let advises = |up_s, other: Answer| {
+        let mut report = report(0);
+        report.vitals.up_s = up_s;
+        report.vitals.warnings[0] = Some(Warning::FewShares { heard: 0, needed: 16 });
+        beside(other, 0, report).notes.iter().any(|it| it.contains("rebuild"))
+    };
+    let parked = || Err(Absence::Parked(basin_reading::warning::Means::Cpu));
+    assert!(advises(60, Ok(report(0))));
+    assert!(!advises(59, Ok(report(0))) && !advises(600, parked()));
+}
+
+#[test]
+fn the_reports_of_the_last_roster_count_just_after_a_resize() {
+    let resize = Resize { leaving: [identity(5).key()].into(), joining: Vec::new(), stations: 4 };
+    let rosters = amended(Change::Resize(Box::new(resize)));
+    let mut report = report(0);
+    report.stations.truncate(5);
+    (report.current, report.spread) = (Seats::all(5), None);
+    let answers = (11..15).map(|number| (identity(number).key(), Ok(report.clone())));
+    let view = ReachView::of(&rosters, answers.collect(), NOW_MS);
+    assert_eq!((view.count(basin_protocol::health::State::Ok), view.witnesses_up), (4, 4));
 }
 
 #[test]
@@ -205,6 +231,7 @@ fn a_stations_word_stays_quoted_text_in_the_terminal_and_the_page() {
     let vitals = &mut report.stations[0].word.as_mut().unwrap().vitals;
     (vitals.data_kb, vitals.up_s, vitals.disk_mb) = (u64::MAX, u32::MAX, u32::MAX);
     let fleet = Fleet {
+        ended: Vec::new(),
         views: vec![agreed(report)],
         taken_ms: NOW_MS,
         faults: Vec::new(),

@@ -293,8 +293,12 @@ fn usable(report: HealthReport, roster: &KnownRoster, now_ms: u64) -> Answer {
 impl ReachView {
     pub(super) fn of(rosters: &Rosters, answers: BTreeMap<NodeKey, Answer>, now_ms: u64) -> Self {
         let roster = rosters.in_force(now_ms);
-        let checked =
-            |(key, answer): (_, Answer)| (key, answer.and_then(|it| usable(it, roster, now_ms)));
+        // For half an epoch after a resize, the reports are still of the last roster's seats.
+        let by_its_own_roster = |report: HealthReport| {
+            let its_own = rosters.get(report.generation).unwrap_or(roster);
+            usable(report, its_own, now_ms)
+        };
+        let checked = |(key, answer): (_, Answer)| (key, answer.and_then(by_its_own_roster));
         let answers = BTreeMap::from_iter(answers.into_iter().map(checked));
         let mut jurors = Vec::from_iter(answers.iter().filter_map(|(&key, answer)| {
             let report = answer.as_ref().ok()?;

@@ -1,6 +1,6 @@
 //! The sentences and figures that the terminal and the page share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
 use basin_archive::DiskSpace;
@@ -13,6 +13,8 @@ use super::view::{ReachView, SpreadView, StationView};
 use crate::shared::show;
 
 pub const BLANK: &str = "-";
+/// The stations of a parked reach notice a witness's restart within a third of this.
+const STATIONS_NOTICE_S: u32 = 60;
 
 /// A station's own words are always quoted, after "it says".
 pub fn why(cause: Option<Cause>, says: Option<&Vitals>) -> String {
@@ -93,6 +95,26 @@ pub fn notes(view: &ReachView, has_key: bool, is_confirmed: bool) -> Vec<String>
             warnings.entry(warning).or_default().push(name);
         }
     }
+    // A witness that has just started takes the stations for lost until they dial it again, and in a
+    // parked reach they are slow to.
+    let is_parked = view.witnesses.iter().any(|it| it.parked.is_some());
+    let cannot_know = |name: &String| {
+        let says =
+            view.witnesses.iter().find(|it| it.name == *name).and_then(|it| it.says.as_ref());
+        says.is_some_and(|it| is_parked || it.up_s < STATIONS_NOTICE_S)
+    };
+    let mut waiting = BTreeSet::new();
+    for (_, names) in warnings.iter_mut().filter(|(it, _)| takes_stations_for_lost(it)) {
+        waiting.extend(names.extract_if(.., |it| cannot_know(it)));
+    }
+    warnings.retain(|_, names| !names.is_empty());
+    if !waiting.is_empty() {
+        notes.push(format!(
+            "too few stations have come back to {} so far. That is usual in the minute after a \
+             witness starts, and while a reach is parked",
+            list(&Vec::from_iter(waiting))
+        ));
+    }
     // Every node warns of a witness that is down, which has a line of its own.
     for witness in view.witnesses.iter().filter(|it| !it.up) {
         let lost = harmless(&witness.name, 64).into();
@@ -111,6 +133,11 @@ pub fn notes(view: &ReachView, has_key: bool, is_confirmed: bool) -> Vec<String>
         ));
     }
     notes
+}
+
+/// Whether it advises a recovery or a rebuild for what a silence of the stations would explain.
+fn takes_stations_for_lost(warning: &Warning) -> bool {
+    matches!(warning, Warning::FewShares { .. } | Warning::FewRemember { .. } | Warning::LogStuck)
 }
 
 fn why_not_signing(view: &ReachView, has_key: bool) -> String {
