@@ -85,15 +85,14 @@ fn c6_a_reading_that_is_first_signed_after_a_later_one_is_found() {
 
 /// Two of the four honest stations are late by 1.5 s in every epoch. Their gauges are then said to have read higher.
 #[test]
-fn a2_a_late_report_must_count_while_its_station_can_pay_and_then_to_within_100_mm() {
+fn a2_a_report_that_comes_by_the_last_call_must_count_in_every_epoch() {
     let mut world = Trial::signing(&LIARS).world;
     world.intercept(|it| match Message::decode(&it.bytes) {
         Ok(Message::ToWitness(ToWitness::Report { .. })) if it.from < 2 => Fate::DelayMs(1670),
         _ => Fate::Pass,
     });
-    // Each wait costs 0.6 of the six that are saved, and each epoch earns 0.016.
     let first = world.run_epochs(12).start;
-    for (later, error_mm, is_breach) in [(9, 1, true), (10, 100, false), (11, 101, true)] {
+    for (later, error_mm, is_breach) in [(9, 1, true), (10, 0, false), (11, 1, true)] {
         let epoch = first + later;
         let level_mm = world.level_mm(epoch).unwrap();
         let samples = &mut world.history.epochs.get_mut(&epoch).unwrap().samples;
