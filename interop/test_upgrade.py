@@ -8,6 +8,9 @@ flood: every witness holds a lock, two the permit, and a warning stands. `format
 `format-9`, commit b1cb535's, whose reaches have tables and a datum. `history` in a fixture is that
 build's export, and `feed` its alerts. Its keys guard nothing.
 
+`format-10` is commit 5bd9af3's, made as `format-9` was. It has five witnesses, and notices that
+wait for a receiver at 127.69.0.1:6999.
+
 `format-9-stages` is commit 433fbe22's, with no swap or page. Its relay has converted the flood
 stages to a datum, a warning stands, and `orders` wait for a fifth witness, which was off.
 """
@@ -18,6 +21,7 @@ import re
 import shutil
 import subprocess
 import tarfile
+import threading
 import time
 import tomllib
 from pathlib import Path
@@ -36,6 +40,7 @@ from support.power import Card
 from support.saved import Saved
 from support.syncs import Syncs
 from support.system import BASIN, ROOT, get, get_json, running, status_of, wait_for
+from test_notices import Agency
 
 FIXTURES = Path(__file__).with_name("fixtures")
 # So long that the next page is due at once.
@@ -47,6 +52,7 @@ PERMITTED = {
     "format-7": 1799420973,
     "format-8": 1799474980,
     "format-9": 1799487779,
+    "format-10": 1799579239,
 }
 LOGS = "data/r01/state/state-*.log"
 
@@ -125,7 +131,7 @@ def test_the_key_and_the_history_outlast_an_upgrade_from_the_last_release(basin,
     assert list(nodes.glob("r01-s06/data/format-*"))
 
 
-@pytest.mark.parametrize("basin", ["format-3", "format-7"], indirect=True)
+@pytest.mark.parametrize("basin", ["format-3", "format-7", "format-10"], indirect=True)
 @pytest.mark.parametrize(("role", "name"), [("station", "r01-s01"), ("witness", "w1")])
 def test_a_power_cut_at_any_sync_of_the_first_start_loses_nothing(basin, tmp_path, role, name):
     node, syncs = basin.directory / "nodes" / name, Syncs(tmp_path, delay_ms=0)
@@ -159,7 +165,7 @@ def test_a_power_cut_at_any_sync_of_the_first_start_loses_nothing(basin, tmp_pat
     assert count > 5
 
 
-@pytest.mark.parametrize("basin", ["format-5", "format-9"], indirect=True)
+@pytest.mark.parametrize("basin", ["format-5", "format-9", "format-10"], indirect=True)
 def test_old_parts_give_back_the_shares_that_the_first_reading_needs(basin, tmp_path):
     """Two of four stations can make no new sharing, so no newer parts can stand in."""
     history = map(json.loads, (basin.directory / "history").read_text().splitlines())
@@ -274,6 +280,34 @@ def test_converted_stages_and_a_waiting_order_outlast_the_upgrade(basin, tmp_pat
         for stage_mm, title in (4500, "Reach: Severe"), (3000, "Reach: all clear"):
             gauge.registers = [stage_mm]
             wait_for(title, lambda title=title: entries()[0].title == title)
+
+
+@pytest.mark.parametrize("basin", ["format-10"], indirect=True)
+def test_waiting_notices_warnings_and_kept_reports_outlast_the_upgrade(basin, tmp_path):
+    outbox = basin.directory / "nodes" / "relay1" / "pins" / "notices-r01.json"
+    saved, _checksum = outbox.read_text().splitlines()
+    waiting = [(it["id"], it["cap"]) for it in json.loads(saved)["waiting"]]
+    old = [it.id for it in feedparser.parse((basin.directory / "feed").read_text()).entries]
+    history = map(json.loads, (basin.directory / "history").read_text().splitlines())
+    signed = [it["epoch"] for it in history if it.get("status") == "signed"]
+    assert waiting and old and signed
+
+    clock = Clock(tmp_path, round(PERMITTED["format-10"] + OUTAGE_S - time.time()))
+    with Agency() as agency, clock.for_new_processes():
+        threading.Thread(target=agency.serve_forever, daemon=True).start()
+        settings = basin.directory / "residents.toml"
+        receiver = f"127.0.0.1:{agency.server_port}"
+        settings.write_text(settings.read_text().replace("127.69.0.1:6999", receiver))
+        basin.command("up", "--detach")
+        basin.reread_cluster()
+        wait_for("the notices", lambda: len(agency.taken) >= len(waiting))
+        agency.shutdown()
+        assert [(it["id"], it["cap"]) for it in agency.taken[: len(waiting)]] == waiting
+        assert [it.id for it in feedparser.parse(get(basin.url("/alerts.atom"))).entries] == old
+        for server, epoch in itertools.product(("relay1", "w1"), signed[::10]):
+            url = basin.url(f"/v1/reaches/r01/reports?from={epoch}&to={epoch}", server)
+            (held,) = wait_for("its reports", lambda url=url: get_json(url))
+            assert len(held["reports"]) == 4
 
 
 def test_a_dam_needs_only_its_old_key_to_follow_an_upgraded_basin(basin, tmp_path):
