@@ -10,12 +10,18 @@ from urllib.error import HTTPError
 
 from basincheck.reading import Reach
 from basincheck.rig import sandbox
-from basincheck.rig.basin import Basin, Plan, kill_and_wait
+from basincheck.rig.basin import Basin, Plan, RigError, kill_and_wait
 
 from .system import get, get_json, wait_for
 
 
 class SmallBasin(Basin):
+    def __exit__(self, *failure: object) -> None:
+        """A panic fails the test, also one that is expected to fail in another way."""
+        super().__exit__(*failure)
+        if panics := list(self.panics()):
+            raise RigError("\n".join(panics))
+
     def use_sensor(self, sensor: str, reach: str = "r??") -> None:
         """Replaces every station's trace with this `[sensor]` table."""
         for path in self.directory.glob(f"nodes/{reach}-s??/config.toml"):

@@ -7,7 +7,7 @@ import resource
 import select
 import signal
 import subprocess
-from collections.abc import Container
+from collections.abc import Container, Iterator
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Protocol
@@ -118,6 +118,11 @@ class Basin:
     def log(self, command: str) -> Path:
         """What the command has said since it was last begun."""
         return self.directory.with_name(f"{command}.log")
+
+    def panics(self) -> Iterator[str]:
+        for log in filter(Path.is_file, self.directory.rglob("*log")):
+            lines = log.read_text(errors="replace").splitlines()
+            yield from (f"{log}: {line}" for line in lines if "panicked at" in line)
 
     def launch(self, traces: Path, history: HistoryWriter) -> Fault:
         hosts = [f"--hosts={self._write_hosts()}"] if self.network else []

@@ -69,7 +69,7 @@ def perform(scenario: Scenario, directory: Path, seed: int, binaries: Path) -> l
         *problems,
         *stage.lapses,
         *_shortfalls(scenario, stage, verdict),
-        *_panics(basin.directory),
+        *basin.panics(),
     ]
 
 
@@ -135,12 +135,6 @@ def _audit(stage: Stage, verdict: Verdict, end: int, is_always_in_range: bool) -
             epochs = [epoch for epoch in epochs if epoch not in stage.views]
         if epochs:
             yield f"{kind}: {epochs}"
-
-
-def _panics(directory: Path) -> Iterator[str]:
-    for log in filter(Path.is_file, directory.rglob("*log")):
-        lines = log.read_text(errors="replace").splitlines()
-        yield from (f"{log}: {line}" for line in lines if "panicked at" in line)
 
 
 def main(name: str, directory: str, seed: str, binaries: str) -> int:

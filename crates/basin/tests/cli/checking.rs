@@ -97,7 +97,7 @@ fn a_desks_status_fails_for_a_damaged_charter_and_for_dead_witnesses_even_into_a
     rig.refuses("status desk", &["r02.toml"]);
     let fails_unread = |arguments: &str| {
         let closed = std::io::pipe().unwrap().1;
-        !rig.basin(arguments).stdout(closed).output().unwrap().status.success()
+        rig.basin(arguments).stdout(closed).output().unwrap().status.code() == Some(1)
     };
     assert!(fails_unread("check desk/r01.toml desk/r02.toml"));
     succeeded(rig.shell("rm desk/r02.toml"));

@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
@@ -186,7 +187,7 @@ fn a_relay_that_dies_as_it_moves_its_alerts_moves_them_whole_at_its_next_start()
     let basin = env!("CARGO_BIN_EXE_basin");
     let cut_short =
         rig.shell(&format!("ulimit -c 0; ulimit -f 64; exec timeout 60 '{basin}' {relay}"));
-    assert!(!cut_short.status.success());
+    assert_eq!(cut_short.status.signal(), Some(Signal::XFSZ.as_raw()), "{cut_short:?}");
     drop(basin_relay::Relay::open(&config).unwrap());
     assert_eq!(std::fs::read_to_string(new).unwrap().len(), alerts.len());
 }

@@ -156,6 +156,12 @@ impl Drop for Rig {
         for entry in fs::read_dir(self.temp.path()).into_iter().flatten().flatten() {
             let _ = Layout::open(&entry.path()).and_then(|layout| basin_cluster::down(&layout));
         }
+        let search = ["-rI", "--include=*log", "panicked at"];
+        let found =
+            Command::new("grep").args(search).arg(self.temp.path()).output().unwrap().stdout;
+        // A test that has failed already gains only the explanation.
+        eprint!("{}", String::from_utf8_lossy(&found));
+        assert!(found.is_empty() || std::thread::panicking(), "a node has panicked");
     }
 }
 
