@@ -104,7 +104,12 @@ fn twin(plot: &Plot, deed: &Deed) -> Deed {
         Deed::Start(key) => key.reverse(),
         Deed::Adoption(list) => list.statement.steps.reverse(),
         Deed::Enactment(enactment) => enactment.from_epoch -= 1,
-        Deed::Erasure(_) | Deed::Failure | Deed::Recovery | Deed::Resumption | Deed::Pass => {}
+        Deed::Erasure(_)
+        | Deed::Failure
+        | Deed::Recovery
+        | Deed::Resumption
+        | Deed::Pass
+        | Deed::Notice => {}
     }
     if twin == *deed { Deed::Failure } else { twin }
 }

@@ -3,9 +3,11 @@
 
 mod among_liars;
 mod calibrations;
+mod changed_world;
 mod closing;
 mod crashes;
 mod days;
+mod drawn;
 mod hidden_locks;
 mod hidden_rosters;
 mod leavers;

@@ -23,7 +23,7 @@ fn flood(stations: usize, witnesses: usize, lost: Range<NodeId>) -> World {
 }
 
 /// With an heir that starts at once. `former` is an earlier key of the authority.
-fn rebuild_with(world: &mut World, lost: NodeId, former: Option<&Identity>) -> Step {
+pub fn rebuild_with(world: &mut World, lost: NodeId, former: Option<&Identity>) -> Step {
     let Change::SwapStation { outgoing, incoming } = swap(world, lost) else { unreachable!() };
     let heir = (world.roster().station_seat(&outgoing).unwrap(), &incoming.key);
     let keys = Vec::from_iter([&world.authority].into_iter().chain(former));
@@ -43,7 +43,7 @@ fn hand_in(world: &mut World, steps: Vec<Step>) {
     assert!(world.run_until(2 * MINUTE_MS, is_adopted), "the list is not adopted");
 }
 
-fn signs_within(world: &mut World, limit_ms: u64) -> bool {
+pub fn signs_within(world: &mut World, limit_ms: u64) -> bool {
     world.run_epochs(1);
     world.run_until(limit_ms, |it| it.level_mm(it.epoch()).is_some())
 }

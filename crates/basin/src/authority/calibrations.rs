@@ -47,6 +47,9 @@ pub fn joined(
             roster.reach,
             leaver.name
         );
+        // It follows the steps that take the leavers out, so it cannot name them.
+        let leavers = others.iter().flat_map(|(_, it)| it.change.leaving_stations());
+        leavers.for_each(|it| leave_out(&mut whole, it));
     } else {
         for (_, Step { change, conditions }) in &mut others {
             let mut take_gauge = |incoming: &Member| {
@@ -83,17 +86,68 @@ pub fn joined(
     Ok(others)
 }
 
+fn leave_out(calibration: &mut Calibration, station: &NodeKey) {
+    calibration.tables.remove(station);
+    calibration.positions.remove(station);
+}
+
+/// What is left of a change once these have vacated their seats. A `vacate` goes first, so a calibration
+/// that still named its station would be skipped whole.
+pub fn after_vacating<'a>(change: &Change, others: impl IntoIterator<Item = &'a Change>) -> Change {
+    let mut left = change.clone();
+    for other in others {
+        if let (Change::Recalibrate(calibration), Change::Vacate(station)) = (&mut left, other) {
+            leave_out(calibration, station);
+        }
+    }
+    left
+}
+
+/// Whether this calibration must follow the steps that seat stations and take them out: it names a
+/// newcomer, or it is a first datum that would silence a leaver.
+pub fn comes_last(calibration: &Calibration, roster: &KnownRoster, all: &[Change]) -> bool {
+    let is_first_datum = calibration.datum.is_some() && roster.annex.datum.is_none();
+    let mut leavers = all.iter().flat_map(Change::leaving_stations);
+    let is_silenced = |it: &NodeKey| {
+        roster.station_seat(it).is_some()
+            && !all.contains(&Change::Vacate(*it))
+            && calibration.tables.get(it).is_none_or(Option::is_none)
+    };
+    calibration.stations().any(|it| roster.station_seat(it).is_none())
+        || (is_first_datum && leavers.any(is_silenced))
+}
+
+/// Whether the tables of this step are for a reach that has this datum before it.
+fn fits(Step { change, conditions }: &Step, datum: Option<&Datum>) -> bool {
+    let fits = |it: &Gauge| it.table.is_none() || Datum::are_same(it.datum.as_ref(), datum);
+    match change {
+        Change::Recalibrate(it) => conditions.premise.iter().all(|premise| premise.fits(it, datum)),
+        Change::SwapCalibrated { gauge, .. } => fits(gauge),
+        Change::Resize(resize) => resize.joining.iter().all(|(_, it)| fits(it)),
+        _ => true,
+    }
+}
+
 /// The unfinished steps of an earlier list, with each newcomer's table apart from its swap, as rows give
 /// them. If the new rows change the datum, that ends those tables too.
-pub fn carried_over(steps: Vec<Step>, new: &[Change], roster: &Roster) -> Vec<Step> {
+///
+/// [`joined`] gives all tables the new list's datum. So a step whose tables are for a datum that the reach
+/// will not have is left out, as the witnesses would skip it.
+pub fn carried_over(mut steps: Vec<Step>, new: &[Change], roster: &Roster) -> Vec<Step> {
+    let datum_of = |change: &Change| change.calibration()?.datum.clone();
+    let mut theirs = roster.annex.datum.clone();
+    steps.retain_mut(|step| {
+        step.change = after_vacating(&step.change, new);
+        let is_kept = fits(step, theirs.as_ref()) && step.change != Calibration::default().into();
+        theirs = datum_of(&step.change).filter(|_| is_kept).or(theirs.take());
+        is_kept
+    });
     let apart = |Step { change, conditions }| {
         let parts = parts(&change).into_iter();
         parts.map(move |change| Step { change, conditions: Conditions::clone(&conditions) })
     };
     let mut steps = Vec::from_iter(steps.into_iter().flat_map(apart));
-    let datum_of = |change: &Change| change.calibration()?.datum.clone();
-    let theirs = steps.iter().rev().find_map(|it| datum_of(&it.change));
-    let theirs = theirs.as_ref().or(roster.annex.datum.as_ref());
+    let theirs = theirs.as_ref();
     if new.iter().rev().find_map(datum_of).is_some_and(|it| !Datum::are_same(Some(&it), theirs)) {
         steps.retain_mut(|step| match &mut step.change {
             Change::Recalibrate(it) => {
@@ -143,8 +197,18 @@ pub fn is_part_of(part: &Change, whole: &Change) -> bool {
     parts(part).iter().all(|part| wholes.iter().any(|it| holds(it, part)))
 }
 
-/// Refuses a list that stops a reach for want of tables, and warns of one that silences a station.
-pub fn check(before: &Roster, after: &Roster) -> Result<Option<String>> {
+/// Refuses a list that stops a reach for want of tables, if only between two steps, and warns of one that
+/// silences a station.
+pub fn check(rosters: &Rosters, list: &List) -> Result<BTreeSet<String>> {
+    let (mut roster, mut warnings) = (Roster::clone(rosters.newest()), BTreeSet::new());
+    for Step { change, .. } in &list.steps {
+        roster = change.apply(&roster, roster.from_epoch.saturating_add(1))?;
+        warnings.extend(check_roster(rosters.newest(), &roster)?);
+    }
+    Ok(warnings)
+}
+
+fn check_roster(before: &Roster, after: &Roster) -> Result<Option<String>> {
     let seated = after.stations.iter().filter(|it| !it.is_vacant());
     let (silent, reporting): (Vec<_>, Vec<_>) =
         seated.partition(|it| after.annex.awaits_table(&it.key));

@@ -21,9 +21,9 @@ fn leaver(change: &Change) -> Option<NodeKey> {
 
 /// Whether `new` makes `old` needless or impossible. A swap still fills a seat that is vacated first.
 pub fn displaces(new: &Change, old: &Change) -> bool {
-    if let Change::Recalibrate(calibration) = old {
-        // A new calibration is joined to it instead, and a swap follows it.
-        return calibration.stations().any(|it| *new == Change::Vacate(*it));
+    if let Change::Recalibrate(_) = old {
+        // A new calibration is joined to it instead, a swap follows it, and a `vacate` takes its station out.
+        return false;
     }
     if new.resize().or(old.resize()).is_some() {
         // Both name the size that they leave, so only one can apply.

@@ -24,7 +24,7 @@ pub fn check(lists: &[(Register, List)], others: &[Register]) -> Result<Vec<Stri
         let outcome = outcome.with_context(|| format!("the list for {reach} is refused"))?;
         warnings.extend(warn_of_delta(&register.newest(), &outcome));
         warnings.extend(warn_of_tolerance(Some(&register.newest()), &outcome));
-        warnings.extend(calibrations::check(&register.newest(), &outcome)?);
+        warnings.extend(calibrations::check(register.rosters(), list)?);
         warnings.extend(calibrations::warn_of_a_jump(register.rosters(), list, &outcome));
         warnings.extend(calibrations::warn_of_raw_newcomers(&register.newest(), list, &outcome));
         warnings.extend(resizing::warn_of_the_period(&register.newest(), &outcome));

@@ -23,6 +23,10 @@ use crate::shared::system::note;
 /// A wait that ends sooner is not worth a line.
 const QUIET: Duration = Duration::from_secs(2);
 
+/// What must be said of a step that has expired, until a later record is settled (O4).
+pub const LOCKED_STEP: &str = "one step that the witnesses have voted on may still be enacted when they \
+     settle their next record, however late that is";
+
 pub struct Delivery<'a> {
     order: &'a Signed<List>,
     /// The newest roster when the list was made.
@@ -183,6 +187,11 @@ impl<'a> Delivery<'a> {
         }
     }
 
+    fn may_be_locked(&self, courier: &Courier, index: usize) -> bool {
+        let list = &self.order.statement;
+        !courier.proofs.has_a_record_since(list.expiry_ms(&list.steps[index]))
+    }
+
     fn describe(&self, courier: &Courier, index: usize) -> String {
         let list = &self.order.statement;
         words::change(&courier.register, list, &list.steps[index].change)
@@ -199,6 +208,11 @@ impl<'a> Delivery<'a> {
         let state = match stage {
             Stage::InForce(it) => format!("roster {it} is in force from epoch {}", date(it)?),
             Stage::Dated(it) => format!("enacted as roster {it}, from epoch {}", date(it)?),
+            Stage::Listed(Some(state @ StepState::Lapsed))
+                if self.may_be_locked(courier, index) =>
+            {
+                format!("{}, but {LOCKED_STEP}", show::hearsay(state))
+            }
             Stage::Listed(Some(state)) => show::hearsay(state),
             Stage::Listed(None) => "adopted".into(),
             Stage::Unlisted => {

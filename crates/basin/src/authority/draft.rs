@@ -386,25 +386,29 @@ impl Drafter<'_> {
     fn finish(mut self, number: u64, expires_ms: u64) -> Result<List> {
         self.wishes =
             calibrations::joined(self.wishes, &self.register.newest(), &self.standing.absent)?;
-        let is_seated = |key: &NodeKey| self.register.newest().station_seat(key).is_some();
+        let all = Vec::from_iter(self.wishes.iter().map(|(_, it)| it.change.clone()));
+        let comes_last = |it| calibrations::comes_last(it, &self.register.newest(), &all);
+        let is_late = all.iter().any(|it| matches!(it, Change::Recalibrate(it) if comes_last(it)));
         // O6: a dead leaver holds up the erasure for which a living one must wait, so it goes first.
         self.wishes.sort_by_key(|(_, step)| match (&step.change, step.change.swap()) {
             (Change::Vacate(_), _) => 0,
-            (Change::Recalibrate(it), _) if it.stations().all(is_seated) => 1,
+            (Change::Recalibrate(_), _) if !is_late => 1,
+            (Change::Recalibrate(_), _) => 5,
             (_, Some((outgoing, _))) if self.standing.absent.contains(outgoing) => 2,
             (_, Some(_)) if step.conditions.is_guarded => 2,
             (_, Some(_)) => 3,
-            (Change::Authority(_), _) => 5,
-            (Change::Close, _) => 6,
+            (Change::Authority(_), _) => 6,
+            (Change::Close, _) => 7,
             _ => 4,
         });
         self.drop_what_is_done();
         let changes = self.wishes.iter().map(|(_, it)| it.change.clone());
         let mut steps = Step::sequence(&self.register.newest(), changes);
         for (step, (_, wish)) in steps.iter_mut().zip(&self.wishes) {
-            let Conditions { after, remain, .. } = step.conditions.clone();
+            let Conditions { after, remain, premise, .. } = step.conditions.clone();
             let expires_ms = wish.conditions.expires_ms.filter(|it| *it != expires_ms);
-            step.conditions = Conditions { after, remain, expires_ms, ..wish.conditions.clone() };
+            step.conditions =
+                Conditions { after, remain, premise, expires_ms, ..wish.conditions.clone() };
         }
         // Were a living leaver ready sooner, a dead one could never sign for the erasure after it.
         let mut dead = BTreeSet::new();

@@ -180,6 +180,7 @@ impl SendArgs {
             courier.allow_for(list.steps.len());
             let standing = courier.standing().await?;
             succession.check_before(&courier.register, &standing, list)?;
+            succession::check_datum(&courier, planned_at, list)?;
             succession::announce(&courier.register, &standing, list);
             let every_step = Vec::from_iter(0..list.steps.len());
             let generations =

@@ -5,7 +5,7 @@
 
 use anyhow::{Result, ensure};
 use basin_protocol::log::SharingRef;
-use basin_protocol::orders::{List, Step};
+use basin_protocol::orders::{List, Premise, Step};
 use basin_protocol::roster::{Change, EntryId};
 use serde::{Deserialize, Serialize};
 
@@ -150,6 +150,26 @@ impl Succession {
     }
 }
 
+/// Refuses a calibration that was planned for another datum, before its list can cancel anything. The
+/// witnesses would skip the step, unless an earlier release has signed it without its premise.
+pub fn check_datum(courier: &Courier, planned_at: u64, list: &List) -> Result<()> {
+    let (then, now) = (courier.roster(planned_at)?, courier.register.newest());
+    let is_stale = |change: &Change| {
+        change.calibration().is_some_and(|it| {
+            let planned = Premise { datum: then.annex.datum.clone(), silenced: Default::default() };
+            !it.tables.is_empty() && !planned.fits(&it, now.annex.datum.as_ref())
+        })
+    };
+    ensure!(
+        courier.state().orders.number >= list.number
+            || !list.steps.iter().any(|it| is_stale(&it.change)),
+        "{}: nothing is sent, because the datum has changed since this plan was made. Make a new plan, \
+         with tables for the present datum",
+        courier.reach
+    );
+    Ok(())
+}
+
 /// Names all that the adoption of this list cancels.
 pub fn announce(register: &Register, standing: &Standing, list: &List) {
     for what in cancelled(register, standing, list) {
@@ -162,8 +182,10 @@ fn waivers(Step { conditions, .. }: &Step) -> impl PartialEq + use<> {
 }
 
 fn left_out<'a>(standing: &'a Standing, list: &List) -> impl Iterator<Item = &'a Change> {
-    let is_repeated =
-        |old: &Change| list.steps.iter().any(|it| calibrations::is_part_of(old, &it.change));
+    let is_repeated = |old: &Change| {
+        let old = calibrations::after_vacating(old, list.steps.iter().map(|it| &it.change));
+        list.steps.iter().any(|it| calibrations::is_part_of(&old, &it.change))
+    };
     standing.unfinished_steps().iter().map(|it| &it.change).filter(move |it| !is_repeated(it))
 }
 

@@ -124,6 +124,10 @@ Change::Vacate(_) => {
         }
         _ => {}
     }
+    lines.extend(conditions.premise.as_ref().map(|it| match &it.datum {
+        Some(datum) => format!("only while the reach's datum is {:?}", datum.to_string()),
+        None => "only while the reach has no datum".into(),
+    }));
     lines.extend(
         conditions.expires_ms.map(|it| format!("this step is good until {}", show::time(it))),
     );

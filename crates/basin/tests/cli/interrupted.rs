@@ -61,3 +61,26 @@ fn a_list_of_swaps_that_is_refused_half_way_says_what_stands() {
     assert!(said.trim_end().ends_with("and stand: swap r01-s01 for r01-s06"), "{said}");
     assert_eq!(rig.rosters_made(), 1);
 }
+
+/// The witnesses may have locked the step, and a lock outlives the step's expiry.
+#[test]
+fn a_command_says_cancelled_only_once_the_witnesses_have_settled_a_later_record() {
+    let rig = Rig::signing(&SMALL.replace("--witnesses 1", "--witnesses 5"));
+    paused_newcomer(&rig, "r01-s01", "r01-s05");
+    let mut swap = rig.basin("swap b --out r01-s01 --in r01-s05 --timeout-s 8");
+    let swap = swap.stderr(Stdio::piped()).spawn().unwrap();
+    await_a_list_of(&rig, 1);
+    ["w4", "w5"].iter().for_each(|it| rig.kill(it));
+    let said = String::from_utf8(swap.wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains("may still be enacted") && !said.contains("are cancelled"), "{said}");
+}
+
+#[test]
+fn a_rebuild_that_fails_half_way_says_what_stands() {
+    let rig = Rig::signing(SMALL);
+    ["r01-s01", "r01-s02", "r01-s03"].iter().for_each(|it| rig.kill(it));
+    rig.write("list.csv", "action,out,in,value\nrebuild,r01-s01,r01-s05,despite-lost-disk\n");
+    let output = rig.basin("swap b --list list.csv --timeout-s 30").output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(said.contains("and stand: rebuild the seat of r01-s01 with r01-s05"), "{said}");
+}

@@ -10,13 +10,14 @@ mod readiness;
 mod review;
 #[cfg(test)]
 mod tests;
+mod viability;
 
-pub use self::notice::scale_in_doubt_from;
+pub use self::notice::{closing_in_doubt_from, scale_in_doubt_from};
 pub use self::readiness::{Announcer, Readiness};
 pub use self::review::Review;
 use crate::keys::Situation;
 use crate::log::Deed;
-use crate::orders::Ready;
+use crate::orders::{Ready, StepState, Wait};
 use crate::roster::{MAX_STATIONS, MAX_WITNESSES};
 use crate::statement::Signed;
 
@@ -28,13 +29,16 @@ pub fn propose(at: &Situation, readiness: &Readiness) -> Option<Deed> {
         Some((list, _)) => {
             at.log.may_adopt(at.time_ms, at.rosters, list).then(|| Deed::Adoption(list.clone()))
         }
-        None => review.enactments().next().map(|it| Deed::Enactment(Box::new(it))),
+        None => review.enactments().next().map(|it| Deed::Enactment(Box::new(it))).or_else(|| {
+            review.states().contains(&StepState::Waiting(Wait::Notice)).then_some(Deed::Notice)
+        }),
     };
-    // A calibration that has lapsed still holds up levels. No clock shows that it was not settled
-    // elsewhere, so another record must take its slot (O11).
+    // A calibration or a closing that has lapsed, or has lost its words, still holds up epochs. No clock
+    // shows that it was not settled elsewhere, so another record must take its slot (O11).
     deed.or_else(|| {
-        let is_held_up =
-            at.standing_list().is_none() && scale_in_doubt_from(at.rosters, at.log).is_some();
+        let doubts = [scale_in_doubt_from, closing_in_doubt_from];
+        let is_held_up = (at.standing_list().is_none() || notice::is_announced(at.log))
+            && doubts.iter().any(|doubt| doubt(at.rosters, at.log).is_some());
         (is_held_up || review.has_a_fresh_lapse()).then_some(Deed::Pass)
     })
 }

@@ -22,7 +22,11 @@ pub(super) fn needs_word_of(change: &Change, roster: &KnownRoster, node: &NodeKe
         }
         Change::WireVersion(_) => roster.members().any(|it| it.key == *node),
         Change::Resize(it) => {
-            it.leaving.contains(node) || it.joining.iter().any(|(it, _)| it.key == *node)
+            roster.station_seat(node).is_some() || it.joining.iter().any(|(it, _)| it.key == *node)
+        }
+        Change::Recalibrate(it) => {
+            let may_silence = it.datum.is_some() || it.tables.values().any(Option::is_none);
+            may_silence && roster.station_seat(node).is_some()
         }
         _ => change.swap().is_some_and(|(outgoing, incoming)| {
             incoming.key == *node || (outgoing == node && !bears_a_leavers_disk(roster))

@@ -189,14 +189,14 @@ impl Review<'_> {
             _ if is_spent => StepState::Skipped("it was not applicable in its turn".into()),
             _ if !self.is_live() || self.has_expired(index, self.time_ms) => StepState::Lapsed,
             (Some(awaited), _) => StepState::Waiting(Wait::Step(*awaited)),
-            (None, Ok(next)) => {
-                self.judge(step, &next).map_or_else(StepState::Waiting, |()| StepState::Ready)
-            }
+            (None, Ok(next)) => self
+                .judge((step, index), &next)
+                .map_or_else(StepState::Waiting, |()| StepState::Ready),
         }
     }
 
     /// The date comes last, so that the operator is told of a wait that will not end by itself.
-    fn judge(&self, step: &Step, next: &Roster) -> Result<(), Wait> {
+    fn judge(&self, (step, index): (&Step, u8), next: &Roster) -> Result<(), Wait> {
         let roster = self.rosters.newest();
         // A waiver names the charter's stations, and is signed by the charter's authority (K2).
         let outdates_waivers = step.change.changes_a_station()
@@ -217,6 +217,7 @@ impl Review<'_> {
                 step.change.new_stations().try_for_each(|it| self.judge_newcomer(it))?;
                 self.judge_leavers(step)?;
                 wait_unless(self.are_all_dealt_to(), || Wait::Sharing)?;
+                step.change.resize().map_or(Ok(()), |_| self.judge_shares())?;
             }
             Change::AddWitness(witness) => {
                 self.judge_newcomer(witness)?;
@@ -233,9 +234,13 @@ impl Review<'_> {
             Change::WireVersion(version) => self.judge_version(step, *version)?,
             _ => {}
         }
-        wait_unless(self.has_given_notice_of(next), || Wait::Date(next.from_epoch))?;
+        let waits_for_gauges = self.waits_for_gauges((step, index), next);
+        if waits_for_gauges {
+            self.judge_gauges(step, next)?;
+        }
         let has_come = roster.from_epoch <= roster.schedule.epoch_at(self.time_ms);
-        wait_unless(has_come, || Wait::Date(roster.from_epoch))
+        wait_unless(has_come, || Wait::Date(roster.from_epoch))?;
+        self.judge_notice(next, waits_for_gauges)
     }
 
     pub(super) fn word_of(&self, author: &NodeKey) -> Option<&Ready> {

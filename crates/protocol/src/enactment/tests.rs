@@ -8,7 +8,7 @@ use crate::fixture::{PERIOD_MS, Reach, authority, member, signatures, station, w
 use crate::identity::Identity;
 use crate::log::{Confirmation, Erasure, Post};
 use crate::orders::rehearsal::sign_old_format;
-use crate::orders::{BadList, Conditions, Enactment, List, Step, StepState, Wait};
+use crate::orders::{BadList, Conditions, Enactment, List, Premise, Step, StepState, Wait};
 use crate::roster::{BadRoster, Calibration, Change, Gauge, Table};
 use crate::statement::{decode, encode};
 
@@ -373,7 +373,10 @@ fn o2_a_list_is_adopted_while_any_of_its_steps_is_unexpired() {
 fn o1_conditions_without_an_expiry_keep_the_bytes_that_earlier_releases_signed() {
     let old = Conditions { remain: 4, despite_lacking_history: true, ..Conditions::default() };
     assert_eq!(encode(&old), [0, 0, 4, 1, 0]);
-    for it in [Conditions { expires_ms: Some(7), ..old.clone() }, Conditions::default(), old] {
+    let dated = Conditions { expires_ms: Some(7), ..old.clone() };
+    assert_eq!(encode(&dated), [0, 0, 4, 2, 1, 7, 0]);
+    let premise = Some(Premise { datum: None, silenced: [station(0).key()].into() });
+    for it in [Conditions { premise, ..old.clone() }, dated, Conditions::default(), old] {
         assert_eq!(decode(&encode(&it)), Ok(it));
     }
 }

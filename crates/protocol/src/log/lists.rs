@@ -40,6 +40,18 @@ impl Log {
         listed.filter(|(member, _)| rosters.last_listing(&member.key).is_none())
     }
 
+    /// Witnesses drop the key of a newcomer that their list no longer names, and the newcomer as a peer.
+    /// It may so see no record between two lists that name it, and must not count on their answers (O5).
+    pub(super) fn offer_a_newcomers_key_again(&mut self, now_ms: u64, rosters: &Rosters) {
+        let holders = self.state.sharings.last().and_then(|it| rosters.get(it.generation));
+        let is_a_newcomer = holders.is_some_and(|it| it.station_seat(&self.me).is_none());
+        if let Some((key, _)) = self.key_of(self.me).filter(|_| is_a_newcomer) {
+            let (name, peers) =
+                (Post::Key(*key).name(), Vec::from_iter(self.peers.keys().copied()));
+            self.board.offer(now_ms, rosters.newest(), name, &peers);
+        }
+    }
+
     /// The station has signed that it keeps no secret of a roster before this one (O6).
     pub fn wiped_before(&self, author: NodeKey) -> u64 {
         let [first, last] = [0, u64::MAX].map(|generation| Place::Wiped { author, generation });

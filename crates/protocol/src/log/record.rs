@@ -95,6 +95,8 @@ pub enum Deed {
     Resumption,
     /// Nothing. It closes a slot in which a liar may hide a lock on an enactment (O3).
     Pass,
+    /// Nothing, but that the next record may enact a calibration which has waited for gauges (O11).
+    Notice,
 }
 
 impl Deed {
@@ -349,7 +351,7 @@ impl State {
                     skipped: Seats::default(),
                 });
             }
-            Deed::Recovery | Deed::Pass => {}
+            Deed::Recovery | Deed::Pass | Deed::Notice => {}
             Deed::Resumption => self.orders.resumed_from = resumption_date(roster, time_ms),
             Deed::Enactment(enactment) => {
                 // Steps come faster than a plan fails, so to end it each time would starve a repair.

@@ -64,16 +64,23 @@ impl Node {
         if !self.announcer.is_awaited(self.now_ms, rosters, log) || !self.is_ready(view) {
             return;
         }
-        let change = review(view).change_to_spare_for(view.epoch());
+        let can_spare = || {
+            let change = review(view).change_to_spare_for(view.epoch());
+            change.is_some_and(|it| self.health.fitness.can_spare_for(view, &it))
+        };
         let ready = Ready {
             author: *me,
             roster: rosters.newest().scope,
             epoch: view.epoch(),
-            whole_before: match change
-                .is_some_and(|it| self.health.fitness.can_spare_for(view, &it))
-            {
-                true => self.observations.vouched_before,
-                false => Ready::SPARES_NOBODY,
+            whole_before: match &self.station {
+                Some(it) => {
+                    let vault = it.holder().vault();
+                    let has_a_share =
+                        log.state().sharings.iter().any(|it| vault.share_of(it).is_some());
+                    Ready::of_a_station(has_a_share, it.has_a_level(view.epoch()))
+                }
+                None if can_spare() => self.observations.vouched_before,
+                None => Ready::SPARES_NOBODY,
             },
             wire_versions: (wire::VERSIONS.0, self.announcer.installed.unwrap_or(wire::VERSIONS.1)),
         };

@@ -16,6 +16,8 @@ pub struct Ready {
     pub roster: Digest,
     pub epoch: Epoch,
     /// It holds every outcome and page before this epoch (R4). Or else [`Ready::SPARES_NOBODY`].
+    /// A station vouches for no history, and gives [`Ready::of_a_station`] here, so that the words in
+    /// older records keep their bytes.
     pub whole_before: Epoch,
     /// The oldest and the newest wire version that it has a working program for (O11).
     pub wire_versions: (u8, u8),
@@ -25,6 +27,23 @@ impl Ready {
     const GOOD_EPOCHS: u64 = 3;
     /// No reach has an epoch so early. A word with this counts for any step but a witness's move or removal.
     pub const SPARES_NOBODY: Epoch = 1;
+    const HAS_A_SHARE: Epoch = 2;
+    const HAS_A_LEVEL: Epoch = 4;
+
+    /// What a station says of itself: that it holds a share, and that its gauge gives levels.
+    pub fn of_a_station(has_a_share: bool, has_a_level: bool) -> Epoch {
+        (u64::from(has_a_share) * Self::HAS_A_SHARE) | (u64::from(has_a_level) * Self::HAS_A_LEVEL)
+    }
+
+    /// For a station's word.
+    pub fn has_a_share(&self) -> bool {
+        self.whole_before & Self::HAS_A_SHARE != 0
+    }
+
+    /// For a station's word.
+    pub fn has_a_level(&self) -> bool {
+        self.whole_before & Self::HAS_A_LEVEL != 0
+    }
 
     /// Whether it counts at this time, for the step after this roster. Its author's clock may be a
     /// little ahead.

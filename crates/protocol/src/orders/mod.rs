@@ -6,6 +6,7 @@
 
 mod evidence;
 mod list;
+mod premise;
 mod progress;
 pub mod rehearsal;
 mod report;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::evidence::{Enactment, Ready, Wiped};
 pub use self::list::{BadList, List};
+pub use self::premise::{Premise, silenced};
 pub use self::progress::{Adopted, Progress};
 pub use self::report::{OrdersReport, StepState, Wait};
 pub use self::step::{Conditions, Step, bears_a_leavers_disk, check_workable};

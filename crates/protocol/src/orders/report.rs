@@ -72,6 +72,15 @@ pub enum Wait {
     Leaver(String),
     /// The stations that a rebuild calls lost, and that have been heard lately.
     Silence(Vec<String>),
+    /// How many shares could be dealt to a new size, and how many that takes.
+    Shares {
+        at_hand: usize,
+        needed: usize,
+    },
+    /// The next roster needs levels from some of these stations, which have not signed that they have any.
+    Gauges(Vec<String>),
+    /// The record that announces a calibration.
+    Notice,
 }
 
 impl fmt::Display for Wait {
@@ -100,6 +109,15 @@ impl fmt::Display for Wait {
             Self::Silence(names) => {
                 write!(f, "{} to be silent for 12 epochs, as a lost station is", names.join(", "))
             }
+            Self::Shares { at_hand, needed } => write!(
+                f,
+                "{needed} holders of shares to be running, and only {at_hand} are. Bring stations back, \
+                 or `rebuild` their seats first"
+            ),
+            Self::Gauges(names) => {
+                write!(f, "more gauges to give levels: none from {}", names.join(", "))
+            }
+            Self::Notice => write!(f, "the witnesses to announce it"),
             Self::History => write!(f, "the witnesses that stay to hold the whole history"),
             Self::Parts(names) => {
                 write!(f, "{} to confirm a share with the present witnesses", names.join(", "))

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use basin_reading::{Epoch, NodeKey, Roster};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::Premise;
 use crate::roster::{BadRecovery, BadRoster, Change, Timing};
 use crate::statement::Digest;
 
@@ -34,15 +35,19 @@ pub struct Conditions {
     /// unfinished steps of the last, and each keeps the expiry that it was ordered with (O2).
     #[serde(default)]
     pub expires_ms: Option<u64>,
+    /// For a calibration: what it was planned for. One that was signed up to data format 10 has none.
+    #[serde(default)]
+    pub premise: Option<Premise>,
 }
 
-/// The stored form of `despite_lacking_history` and `expires_ms`. The first two variants encode as the
-/// flag alone did up to data format 9, so the signatures on older lists still hold.
+/// The stored form of `despite_lacking_history` and the fields that came later. The first two variants
+/// encode as the flag alone did up to data format 9, so the signatures on older lists still hold.
 #[derive(Serialize, Deserialize)]
 enum FlagAndExpiry {
     False,
     True,
     Both(bool, u64),
+    WithPremise(bool, Option<u64>, Premise),
 }
 
 impl Serialize for Conditions {
@@ -50,10 +55,11 @@ impl Serialize for Conditions {
         if out.is_human_readable() {
             return Self::serialize(self, out);
         }
-        let both = match (self.despite_lacking_history, self.expires_ms) {
-            (false, None) => FlagAndExpiry::False,
-            (true, None) => FlagAndExpiry::True,
-            (flag, Some(expires_ms)) => FlagAndExpiry::Both(flag, expires_ms),
+        let both = match (self.despite_lacking_history, self.expires_ms, self.premise.clone()) {
+            (false, None, None) => FlagAndExpiry::False,
+            (true, None, None) => FlagAndExpiry::True,
+            (flag, Some(expires_ms), None) => FlagAndExpiry::Both(flag, expires_ms),
+            (flag, expires_ms, Some(it)) => FlagAndExpiry::WithPremise(flag, expires_ms, it),
         };
         (&self.after, self.is_guarded, self.remain, both, &self.excused).serialize(out)
     }
@@ -65,12 +71,21 @@ impl<'de> Deserialize<'de> for Conditions {
             return Self::deserialize(input);
         }
         let (after, is_guarded, remain, both, excused) = Deserialize::deserialize(input)?;
-        let (despite_lacking_history, expires_ms) = match both {
-            FlagAndExpiry::False => (false, None),
-            FlagAndExpiry::True => (true, None),
-            FlagAndExpiry::Both(flag, expires_ms) => (flag, Some(expires_ms)),
+        let (despite_lacking_history, expires_ms, premise) = match both {
+            FlagAndExpiry::False => (false, None, None),
+            FlagAndExpiry::True => (true, None, None),
+            FlagAndExpiry::Both(flag, expires_ms) => (flag, Some(expires_ms), None),
+            FlagAndExpiry::WithPremise(flag, expires_ms, it) => (flag, expires_ms, Some(it)),
         };
-        Ok(Self { after, is_guarded, remain, despite_lacking_history, excused, expires_ms })
+        Ok(Self {
+            after,
+            is_guarded,
+            remain,
+            despite_lacking_history,
+            excused,
+            expires_ms,
+            premise,
+        })
     }
 }
 
@@ -96,10 +111,17 @@ impl Step {
     ///
     /// Changes of witnesses keep their order, and a removal states how many must remain. So do changes
     /// that concern one member or one setting. A new key or a closing ends the list, and so follows everything.
+    /// A calibration states its [`Premise`], by the roster that the steps before it make.
     pub fn sequence(roster: &Roster, changes: impl IntoIterator<Item = Change>) -> Vec<Self> {
         let (mut steps, mut witnesses) = (Vec::<Self>::new(), roster.witnesses.len());
+        let mut roster = roster.clone();
         for change in changes {
             let mut step = Self::from(change);
+            // A list with a step that does not apply is refused before it is signed.
+            if let Ok(next) = step.change.apply(&roster, roster.from_epoch.saturating_add(1)) {
+                step.conditions.premise = Premise::of(&step.change, &roster, &next);
+                roster = next;
+            }
             let earlier = steps.iter().zip(0..=u8::MAX);
             let needed = earlier.filter(|(it, _)| depends_on(&step.change, &it.change));
             step.conditions.after = needed.map(|(_, index)| index).collect();
@@ -134,6 +156,9 @@ impl Step {
             return Err(BadRoster::OldCalibration);
         }
         let next = self.change.apply(previous, from_epoch)?;
+        if let (Some(premise), Some(it)) = (&self.conditions.premise, self.change.calibration()) {
+            premise.check(&it, previous, &next)?;
+        }
         for (newcomer, _) in self.change.newcomers() {
             if was_listed(&newcomer.key) {
                 return Err(BadRoster::FormerMember(newcomer.name.clone()));
@@ -192,10 +217,10 @@ fn depends_on(later: &Change, earlier: &Change) -> bool {
     let seats_some = |it: &Change| it.swap().is_some() || it.resize().is_some();
     let resizes = later.resize().or(earlier.resize()).is_some();
     matches!(later, Change::Authority(_) | Change::Close)
-|| (resizes && seats_some(later) && seats_some(earlier))
+        || (resizes && seats_some(later) && seats_some(earlier))
         // A newcomer's table is on the scale that the steps before its swap have made.
         || (seats_some(later) && earlier.calibration().is_some())
-        || (sets_a_datum && seats_some(earlier))
+        || (sets_a_datum && earlier.changes_a_station())
         || calibrations.is_some_and(|(one, other)| one.datum.is_some() || other.datum.is_some())
         || (changes_the_set(later) && changes_the_set(earlier))
         || ours.iter().any(|member| theirs.contains(member))

@@ -181,6 +181,10 @@ pub enum BadRoster {
     NoTable(String),
     #[error("the table of {0} is for another datum than the reach's")]
     OtherDatum(String),
+    #[error("the reach's datum has changed since this calibration was planned: make a new plan")]
+    DatumHasChanged,
+    #[error("{0} would be left without a table, which the plan did not foresee: make a new plan")]
+    WouldSilence(String),
     #[error("it would leave {made} stations, but was ordered for {ordered}")]
     OtherSize { ordered: usize, made: usize },
     #[error("the reach is closed, and that cannot be undone")]

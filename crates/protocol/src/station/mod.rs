@@ -57,6 +57,8 @@ pub struct Station {
     /// The open epoch, as of the last wake.
     epoch: Epoch,
     pub reporter: Reporter,
+    /// The last epoch for which its gauge has given a level.
+    last_level: Option<Epoch>,
     /// When to tell the witnesses that late reports have had their time (A2).
     waited_at_ms: Option<u64>,
     pub record: Record,
@@ -93,6 +95,7 @@ impl Station {
             entropy,
             epoch: 0,
             reporter: Reporter::new(saved, now),
+            last_level: None,
             waited_at_ms: None,
             record: Record::load(saved),
             record_at_ms: None,
@@ -174,6 +177,7 @@ impl Station {
             self.waited_at_ms = Some(Instance::new(epoch, &view.known.rosters).waited_ms());
             self.close_epochs(view);
             effects.extend(self.open_the_record(view));
+            effects.extend(reporting::try_a_newcomers_gauge(view));
             let save = self.signed_in_time.note_overdue(epoch, &view.known.log, view.ledger);
             effects.extend(save.map(Effect::Act));
         }

@@ -25,7 +25,22 @@ fn standing(view: View<'_>, epoch: Epoch) -> Standing<'_> {
     }
 }
 
+/// A gauge may need minutes of samples before it gives a level. So a newcomer reads it in every epoch
+/// from its start, and reports nothing until it has its seat (O5).
+pub(super) fn try_a_newcomers_gauge(view: View) -> Option<Effect> {
+    let (epoch, listing) = (view.epoch(), view.known.rosters.last_listing(&view.known.me));
+    let present = view.known.rosters.at(epoch);
+    let is_to_come = present.station_seat(&view.known.me).is_none()
+        && listing.is_none_or(|(roster, _)| roster.generation > present.generation);
+    is_to_come.then_some(Effect::Act(Action::SampleForTheRecord { epoch, held_ms: 0 }))
+}
+
 impl Station {
+    /// Whether its gauge has given a level for this epoch or the one before.
+    pub fn has_a_level(&self, epoch: Epoch) -> bool {
+        self.last_level.is_some_and(|it| it.abs_diff(epoch) <= 1)
+    }
+
     /// Asks the gauge once the open epoch has truly begun. Until then, it asks the witnesses (A1, T3).
     pub(super) fn begin_epoch(&mut self, view: View) -> Vec<Effect> {
         let epoch = view.epoch();
@@ -63,6 +78,7 @@ impl Station {
     /// Reports however late, until the deadline. Each witness's copy has a nonce of its own, but after a
     /// calm epoch only the copies for those on duty do (A1).
     pub fn on_sample(&mut self, view: View, epoch: Epoch, stage_mm: i32) -> Vec<Effect> {
+        self.last_level = Some(epoch);
         let roster = view.known.rosters.at(epoch);
         let level_mm = view.known.rosters.calibrated_mm(&view.known.me, epoch, stage_mm);
         if self.reporter.is_unreported(standing(view, epoch)) {

@@ -383,3 +383,5 @@ fn o15_added_stations_bring_their_tables_in_one_step_that_follows_the_swaps() {
         );
     }
 }
+
+mod datums;
