@@ -1,4 +1,4 @@
-//! Which flood stage a river is at. The feed and both pages go by this one rule, and
+//! Which flood stage a river is at. The feed, the notices and both pages go by this one rule, and
 //! `web/static/course.js` repeats it for the browser.
 //!
 //! A reading here is an epoch's [`Evidence`]. The first that proves the river at a stage raises it. The stage
@@ -113,6 +113,11 @@ pub fn is_flood(place: &Place, reading: Evidence) -> bool {
 /// Whether this reading holds no stage, whatever came before.
 pub fn is_calm(place: &Place, reading: Evidence) -> bool {
     next_stage(place, place.stages.last(), reading).is_none()
+}
+
+/// Whether this reading keeps that stage standing.
+pub fn is_still_at(stage: &Stage, hysteresis_mm: u32, reading: Evidence) -> bool {
+    reading.high_mm() >= Some(stage.level_mm.saturating_sub_unsigned(hysteresis_mm))
 }
 
 /// Only a stage that the river has already reached gets the benefit of the hysteresis.

@@ -113,6 +113,10 @@ impl Place {
 
     /// The epochs whose readings may be compared with the stages on the place's own `datum`.
     pub fn stage_epochs(&self, archive: &Archive) -> Range<Epoch> {
+        // A place that states no level has no datum of its own, and goes with the reach's.
+        if self.stages.is_empty() && self.usual_mm.is_none() {
+            return archive.first_on_the_datum_of(archive.open_epoch())..Epoch::MAX;
+        }
         archive
             .last_run_of_rosters(|it| Datum::are_same(self.datum.as_ref(), it.annex.datum.as_ref()))
     }

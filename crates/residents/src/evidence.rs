@@ -49,8 +49,18 @@ impl From<OutcomeJson> for Evidence {
 impl Evidence {
     /// `None` if the epoch has neither a level nor a bracket. It may read the disk.
     pub fn of(outcome: OutcomeJson, archive: &Archive, place: &Place) -> Option<Self> {
+        Self::with(outcome, archive.bracket(outcome.epoch), archive, place)
+    }
+
+    /// Likewise, for a caller that has read the epoch's bracket.
+    pub fn with(
+        outcome: OutcomeJson,
+        bracket: Option<Bracket>,
+        archive: &Archive,
+        place: &Place,
+    ) -> Option<Self> {
         let level_mm = outcome.signed_reading().map(|it| it.reading.level_mm);
-        let mut evidence = match archive.bracket(outcome.epoch) {
+        let mut evidence = match bracket {
             Some(bracket) if level_mm.is_none_or(|it| !agrees(place, it, bracket)) => Self {
                 bracket_mm: Some([bracket.low_mm(), bracket.high_mm()]),
                 ..OutcomeJson { verdict: Verdict::Unknown, ..outcome }.into()
@@ -79,6 +89,16 @@ impl Evidence {
 
     pub fn high_mm(&self) -> Option<i32> {
         self.range_mm().map(|[_, high_mm]| high_mm)
+    }
+
+    /// How many stages it raises, and how many it keeps standing.
+    pub fn bearing(&self, place: &Place) -> Option<[usize; 2]> {
+        self.range_mm().map(|[low_mm, high_mm]| [reached(place, low_mm), held(place, high_mm)])
+    }
+
+    /// Whether it is a signed level whose reports are lacking, and would matter.
+    pub fn is_in_doubt(&self) -> bool {
+        self.if_borne_out() != *self
     }
 
     /// What a relay goes by if its reports bear the signed level out.

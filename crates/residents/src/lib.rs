@@ -36,6 +36,7 @@ use crate::alerts::{Borrowed, Feed, Given, Task};
 pub use crate::config::{AlertStatus, Config, Issuer, Place, ResponseType, Severity, Stage};
 pub use crate::datum::{DatumStages, Levels, StagesByDatum};
 pub use crate::notices::Notify;
+use crate::notices::notice::Subject;
 use crate::notices::{Notifier, POST_TIMEOUT};
 
 #[derive(Debug, thiserror::Error)]
@@ -85,22 +86,25 @@ impl Residents {
         let notifier = |reach: &Reach| {
             reach.archive.set_process_warnings("posting", Vec::new());
             let (notify, status) = (config.notify.clone()?, config.alerts.as_ref()?.status);
-            let [_, duty] = config.place(reach.place.reach).public_and_duty();
+            let [_, place] = config.place(reach.place.reach).public_and_duty();
             let (reach, client, memory) = (reach.clone(), client.clone(), memory.clone());
             Some(Notifier {
                 outbox: memory.outbox(&reach),
                 reach,
-                duty,
-                status,
+                subject: Subject { place, status },
                 notify,
                 client,
                 memory,
             })
         };
-        let notifiers = reaches.values().filter_map(notifier).collect();
+        let notifiers = Vec::from_iter(reaches.values().map(notifier));
         let feed = config.alerts.map(|issuer| Feed::new(issuer, http));
-        let task = |reach: &Reach| Task::open(reach.clone(), &config.title, feed.as_ref(), memory);
-        let tasks = reaches.values().map(task).collect();
+        let task = |(reach, notifier): (&Reach, &Option<Notifier>)| {
+            let telling = notifier.as_ref().map(Notifier::telling);
+            Task::open(reach.clone(), &config.title, feed.as_ref(), memory, telling)
+        };
+        let tasks = reaches.values().zip(&notifiers).map(task).collect();
+        let notifiers = notifiers.into_iter().flatten().collect();
         let (title, borrowed) = (config.title, Borrowed::default());
         let basin = Basin { title, feed, reaches, unopened, borrowed, areas, alerts_revision };
         Self { tasks, notifiers, basin: basin.into() }

@@ -2,9 +2,12 @@
 //!
 //! Relays that are set alike derive the same ones, but for the signatures, whenever they were up. So a consumer
 //! can drop the copies, and one relay can end another's warning. Nothing here is saved.
+//!
+//! This is the one walk through a reach's epochs: the feed, the notices and the pages all go by it. An epoch's
+//! evidence may come long after later epochs', so the walk notes what each epoch has proved, and goes back to the
+//! earliest one that now proves something else.
 
-use std::collections::VecDeque;
-use std::ops::RangeInclusive;
+use std::collections::{BTreeSet, VecDeque};
 
 use basin_api::wire::{OutcomeJson, Verdict};
 use basin_archive::Archive;
@@ -12,11 +15,14 @@ use basin_reading::Epoch;
 
 use super::given::MOST_REFERENCES;
 use super::message::{Alert, EXPIRE_MS, RENEW_MS, Settings};
+use crate::Place;
 use crate::course::{Course, is_calm, is_flood};
 use crate::evidence::Evidence;
+use crate::notices::Teller;
 
 /// A flood's start is sought so far back: two weeks at the usual period.
-const LOOK_BACK_EPOCHS: u64 = 14 * 17_280;
+pub const LOOK_BACK_EPOCHS: u64 = 14 * 17_280;
+const WAYPOINT_EVERY: u64 = 8;
 const EPOCHS_A_READ: u64 = 1000;
 /// It bounds the memory, and holds the renewals of those two weeks.
 const MOST_ALERTS: usize = 1024;
@@ -34,9 +40,64 @@ pub struct Common {
     pub gap_ms: Option<u64>,
     /// The first epoch that it has not been through.
     pub next: Epoch,
-    gaps: Vec<RangeInclusive<Epoch>>,
-    /// The epochs whose level may have changed the stage at relays that hold their reports.
-    unproved: Vec<Epoch>,
+    /// The first epoch of each run that proves the same.
+    bearings: VecDeque<(Epoch, Bearing)>,
+    /// Oldest first, and ever sparser with age.
+    waypoints: Vec<Waypoint>,
+}
+
+/// All that the walk takes from an epoch, but for the numbers that a message quotes. Reports that merely narrow a
+/// bracket leave it as it is, and so rename no message.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Bearing {
+    /// It has neither an outcome nor a bracket.
+    is_lacking: bool,
+    is_signed: bool,
+    /// On the public stages, on those if its reports bear its level out, and on the duty officer's.
+    stages: [Option<[usize; 2]>; 3],
+}
+
+/// One epoch's evidence for the public stages, and for the duty officer's.
+struct Finding {
+    public: Option<Evidence>,
+    duty: Option<Evidence>,
+    bearing: Bearing,
+}
+
+impl Finding {
+    /// `known` stands in for what the disk says.
+    fn of(
+        outcome: OutcomeJson,
+        known: Option<Evidence>,
+        archive: &Archive,
+        place: &Place,
+        duty: Option<&Place>,
+    ) -> Self {
+        let bracket =
+            (known.is_none() || duty.is_some()).then(|| archive.bracket(outcome.epoch)).flatten();
+        let evidence = |place| Evidence::with(outcome, bracket, archive, place);
+        let (public, of_duty) =
+            (known.or_else(|| evidence(place)), duty.and_then(|it| evidence(it).or(known)));
+        let bearing = Bearing {
+            is_lacking: public.is_none() && outcome.verdict == Verdict::Unknown,
+            is_signed: public.is_some_and(|it| it.signed_reading().is_some()),
+            stages: [
+                public.and_then(|it| it.bearing(place)),
+                public.and_then(|it| it.if_borne_out().bearing(place)),
+                of_duty.zip(duty).and_then(|(it, duty)| it.bearing(duty)),
+            ],
+        };
+        Self { public, duty: of_duty, bearing }
+    }
+}
+
+/// The state of the walk before an epoch, from which it can be taken up again.
+struct Waypoint {
+    next: Epoch,
+    course: Course,
+    is_whole: bool,
+    calm_since_ms: Option<u64>,
+    gap_ms: Option<u64>,
 }
 
 impl Common {
@@ -69,9 +130,53 @@ impl Common {
         Self { next, is_whole: Some(next) == earliest, ..Self::default() }
     }
 
-    pub fn has_a_gap_been_filled(&self, archive: &Archive) -> bool {
-        self.gaps.iter().any(|gap| archive.newest(gap.clone()).is_some())
-            || self.unproved.iter().any(|it| archive.bracket(*it).is_some())
+    fn bearing_of(&self, epoch: Epoch) -> Option<Bearing> {
+        let run = self.bearings.partition_point(|it| it.0 <= epoch).checked_sub(1)?;
+        (epoch < self.next).then(|| self.bearings[run].1)
+    }
+
+    /// The earliest of these epochs that proves something else than when the walk passed it.
+    pub fn first_changed(
+        &self,
+        settings: &Settings,
+        duty: Option<&Place>,
+        archive: &Archive,
+        gains: &BTreeSet<Epoch>,
+    ) -> Option<Epoch> {
+        gains.iter().copied().find(|&epoch| {
+            self.bearing_of(epoch).is_some_and(|before| {
+                let outcome = archive.json_without_bound(epoch, archive.outcome(epoch));
+                Finding::of(outcome, None, archive, &settings.place, duty).bearing != before
+            })
+        })
+    }
+
+    /// Whether that level lacked its reports, and the walk has since had them.
+    pub fn has_cleared_the_doubt_of(&self, reading: Evidence) -> bool {
+        let has_reports = |Bearing { is_signed, stages: [as_held, borne_out, _], .. }| {
+            is_signed && as_held == borne_out
+        };
+        reading.is_in_doubt() && self.bearing_of(reading.epoch).is_some_and(has_reports)
+    }
+
+    /// Undoes the walk back to this epoch or an earlier one. `None` if it must begin anew.
+    pub fn back_to(mut self, epoch: Epoch, archive: &Archive) -> Option<Self> {
+        self.waypoints.retain(|it| it.next <= epoch);
+        let Waypoint { next, course, is_whole, calm_since_ms, gap_ms } = self.waypoints.pop()?;
+        self.bearings.retain(|it| it.0 < next);
+        self.alerts.retain(|it| it.heading().sent_ms < archive.schedule().tick_ms(next));
+        Some(Self { next, course, is_whole, calm_since_ms, gap_ms, ..self })
+    }
+
+    /// An epoch keeps its waypoint for twice the greatest power of two that divides it. So there are a dozen or so,
+    /// and one is seldom much further back than the epoch that is sought.
+    fn leave_a_waypoint(&mut self) {
+        let Self { next, course, is_whole, calm_since_ms, gap_ms, .. } = *self;
+        let life = |epoch: Epoch| (epoch & epoch.wrapping_neg()).min(LOOK_BACK_EPOCHS) * 2;
+        self.waypoints.retain(|it| next - it.next < life(it.next));
+        self.waypoints.push(Waypoint { next, course, is_whole, calm_since_ms, gap_ms });
+        let old = self.bearings.partition_point(|it| it.0.saturating_add(LOOK_BACK_EPOCHS) < next);
+        self.bearings.drain(..old.saturating_sub(1));
     }
 
     /// Whether it renewed a warning by the clock, and the clock was wrong or readings were only late.
@@ -84,30 +189,39 @@ impl Common {
     }
 
     /// The `latest` reading comes from memory, so a disk that cannot be read silences no warning.
-    pub fn read_up_to(&mut self, settings: &Settings, archive: &Archive, latest: Evidence) {
+    pub fn read_up_to(
+        &mut self,
+        settings: &Settings,
+        archive: &Archive,
+        latest: Evidence,
+        mut teller: Option<&mut Teller>,
+    ) {
+        let duty_epochs =
+            teller.as_ref().and_then(|it| it.duty()).map_or(0..0, |it| it.stage_epochs(archive));
         for outcome in outcomes(archive, self.next, latest.epoch) {
-            let is_latest = outcome.epoch == latest.epoch;
-            let evidence = if is_latest {
-                Some(latest)
-            } else {
-                Evidence::of(outcome, archive, &settings.place)
-            };
-            if outcome.verdict == Verdict::Unknown
-                && evidence.is_none_or(|it| it.signed_reading().is_none())
-            {
-                let joined = self.gaps.pop_if(|gap| gap.end() + 1 == outcome.epoch);
-                self.gaps.push(joined.map_or(outcome.epoch, |gap| *gap.start())..=outcome.epoch);
+            let (epoch, duty) = (outcome.epoch, teller.as_ref().and_then(|it| it.duty()));
+            if epoch.is_multiple_of(WAYPOINT_EVERY) {
+                self.leave_a_waypoint();
             }
-            if let Some(evidence) = evidence {
+            let known = Some(latest).filter(|it| it.epoch == epoch);
+            let Finding { public, duty, bearing } =
+                Finding::of(outcome, known, archive, &settings.place, duty);
+            if self.bearings.back().is_none_or(|it| it.1 != bearing) {
+                self.bearings.push_back((epoch, bearing));
+            }
+            if let Some(evidence) = public {
                 self.observe(settings, evidence);
-            } else if outcome.verdict == Verdict::Unknown {
+            } else if bearing.is_lacking {
                 (self.is_whole, self.gap_ms) = (false, Some(outcome.time_ms));
                 self.calm_since_ms = None;
             }
-            self.next = outcome.epoch.saturating_add(1);
+            if let Some((teller, reading)) =
+                teller.as_mut().zip(duty.filter(|_| duty_epochs.contains(&epoch)))
+            {
+                teller.observe(reading, archive.schedule().tick_ms(duty_epochs.start));
+            }
+            self.next = epoch.saturating_add(1);
         }
-        self.gaps.retain(|gap| latest.epoch.saturating_sub(*gap.end()) < LOOK_BACK_EPOCHS);
-        self.unproved.retain(|it| latest.epoch.saturating_sub(*it) < LOOK_BACK_EPOCHS);
     }
 
     fn observe(&mut self, settings: &Settings, reading: Evidence) {
@@ -118,10 +232,8 @@ impl Common {
         theirs.observe(&settings.place, reading.if_borne_out());
         let has_turned = self.course.observe(&settings.place, reading);
         let state = |it: Course| (it.stage(&settings.place), it.calm_from.map(|it| it.epoch));
-        if self.is_whole && state(theirs) != state(self.course) {
-            self.is_whole = false;
-            self.unproved.push(reading.epoch);
-        }
+        // The level may have changed the stage at relays that hold its reports.
+        self.is_whole &= state(theirs) == state(self.course);
         if (has_turned || is_due) && self.is_whole {
             self.write(settings, reading.time_ms, warning.is_some());
         }
@@ -138,6 +250,14 @@ impl Common {
         {
             self.write(settings, due_ms, true);
         }
+    }
+
+    /// The alerts that are no mere renewals, oldest first.
+    pub fn changes(&self) -> impl Iterator<Item = &Alert> {
+        let before = [None].into_iter().chain(self.alerts.iter().map(|it| it.stage.as_ref()));
+        let is_change =
+            |(it, before): &(&Alert, _)| it.begins_a_flood || it.stage.as_ref() != *before;
+        self.alerts.iter().zip(before).filter(is_change).map(|(it, _)| it)
     }
 
     /// The common warning that stands.

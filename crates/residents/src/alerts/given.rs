@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::common::Common;
 use super::message::{Alert, Dates, Document, EXPIRE_MS, Heading, RENEW_MS, Settings};
 use crate::AlertStatus::Actual;
-use crate::course::{Course, height};
+use crate::course::{Course, height, is_still_at};
 use crate::evidence::Evidence;
 use crate::{Severity, Stage};
 
@@ -50,6 +50,8 @@ pub struct Moment {
     pub datum_from: Epoch,
     /// It has peers, and each says that the same warning stands there.
     pub is_upheld: bool,
+    /// The reach has closed, and the times above have stopped there.
+    pub has_closed: bool,
 }
 
 impl Moment {
@@ -74,7 +76,9 @@ impl Given {
         // A crest from before the settings changed raises no stage, not even by the hysteresis.
         let since_ms =
             self.settings.as_ref().filter(|_| self.warning().is_none()).map_or(0, |it| it.1);
-        let readings = || self.course.readings().chain(common.course.readings());
+        // A level that lacked its reports gives way to what they have since proved.
+        let own = || self.course.readings().filter(|it| !common.has_cleared_the_doubt_of(*it));
+        let readings = || own().chain(common.course.readings());
         let first_ms = readings().map(|it| it.time_ms).max().unwrap_or(0).min(since_ms);
         self.course =
             Course::default().with(&settings.place, readings().filter(|it| it.time_ms >= first_ms));
@@ -102,7 +106,7 @@ impl Given {
         self.alerts.back().filter(|it| it.is_warning())
     }
 
-    fn was_ever_due(&self, common: &Alert) -> bool {
+    pub(super) fn was_ever_due(&self, common: &Alert) -> bool {
         self.settings.as_ref().is_none_or(|(_, since_ms)| common.heading().sent_ms >= *since_ms)
     }
 
@@ -129,6 +133,9 @@ impl Given {
     }
 
     fn own_alert(&self, settings: &Settings, common: &Common, at: Moment) -> Option<Alert> {
+        if at.has_closed && self.settings.as_ref().is_some_and(|it| it.1 > at.now_ms) {
+            return None;
+        }
         let warning = self.warning();
         // With no reading on the stages' datum, a warning stands on its own.
         let latest =
@@ -175,7 +182,9 @@ impl Given {
         }
         // Without stages it can tell only whether the river is still at that of its warning.
         if stages.is_empty() {
-            stage = Some(before.filter(|it| is_still_at(it, hysteresis_mm, latest))?);
+            let is_comparable = !is_converted || self.course.latest.is_none();
+            stage =
+                Some(before.filter(|it| is_comparable && is_still_at(it, hysteresis_mm, latest))?);
         }
         let must_be_repeated = |it: &Alert| {
             let is_due = at.now_ms.abs_diff(it.heading().sent_ms) >= RENEW_MS;
@@ -198,7 +207,7 @@ impl Given {
         }
         let is_left_over = |it: &Alert| warning.is_none_or(|last| !last.is(it));
         let is_needed = stage != held
-            || warning.is_some_and(must_be_repeated)
+            || (!at.has_closed && warning.is_some_and(must_be_repeated))
             || self.standing(at).any(|it| is_left_over(it) && may_end(it))
             || self.has_overlooked_a_warning(common, at);
         // The river has not fallen below a stage that has been moved, or is on another datum.
@@ -225,9 +234,11 @@ impl Given {
     }
 
     fn unended(&self, now_ms: u64) -> impl Iterator<Item = &Alert> {
-        let is_ended =
-            |it: &Alert| self.alerts.iter().any(|by| by.references.contains(it.heading()));
-        self.alerts.iter().filter(move |it| it.is_unexpired(now_ms) && !is_ended(it))
+        self.alerts.iter().filter(move |it| it.is_unexpired(now_ms) && !self.has_ended(it))
+    }
+
+    pub(super) fn has_ended(&self, alert: &Alert) -> bool {
+        self.alerts.iter().any(|by| by.references.contains(alert.heading()))
     }
 
     /// Whether readings that came late show a warning of the other relays that this one has not ended.
@@ -319,10 +330,6 @@ fn outranks(
         && severity(stage) < severity(warning.stage.as_ref())
         && warning.reading.epoch >= at.datum_from
         && warning.stage.iter().all(|it| is_still_at(it, hysteresis_mm, latest))
-}
-
-pub fn is_still_at(stage: &Stage, hysteresis_mm: u32, latest: Evidence) -> bool {
-    latest.high_mm() >= Some(stage.level_mm.saturating_sub_unsigned(hysteresis_mm))
 }
 
 /// Newest first.

@@ -11,8 +11,9 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use super::given::{ALERTS_KEPT, Given, Moment, is_still_at};
+use super::given::{ALERTS_KEPT, Given, Moment};
 use super::message::{Alert, Heading, Settings};
+use crate::course::{height, is_still_at};
 
 /// A relay's message, as it tells its peers.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -21,12 +22,20 @@ pub struct Told {
     settings: String,
     /// `None` is the all clear.
     stage_mm: Option<i32>,
+    /// A later message of that relay has ended it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_ended: bool,
 }
 
 impl From<&Alert> for Told {
     fn from(alert: &Alert) -> Self {
         let stage_mm = alert.stage.as_ref().map(|it| it.level_mm);
-        Self { heading: alert.heading().clone(), settings: alert.settings.clone(), stage_mm }
+        Self {
+            heading: alert.heading().clone(),
+            settings: alert.settings.clone(),
+            stage_mm,
+            is_ended: false,
+        }
     }
 }
 
@@ -42,7 +51,7 @@ pub struct Heard {
 impl Heard {
     pub fn note(&mut self, answer: Vec<Told>) {
         self.is_current = !answer.is_empty();
-        self.messages.retain(|it| !answer.contains(it));
+        self.messages.retain(|it| answer.iter().all(|new| new.heading != it.heading));
         self.messages.extend(answer);
         self.messages.drain(..self.messages.len().saturating_sub(ALERTS_KEPT));
     }
@@ -52,7 +61,8 @@ impl Given {
     /// Its newest message, and those that had not expired by then. Oldest first.
     pub fn told(&self) -> Vec<Told> {
         let newest_ms = self.alerts.back().map_or(0, |it| it.heading().sent_ms);
-        self.alerts.iter().filter(|it| it.is_unexpired(newest_ms)).map(Told::from).collect()
+        let told = |it| Told { is_ended: self.has_ended(it), ..Told::from(it) };
+        self.alerts.iter().filter(|it| it.is_unexpired(newest_ms)).map(told).collect()
     }
 
     pub fn is_upheld_by(&self, peers: &[Heard]) -> bool {
@@ -75,15 +85,22 @@ impl Given {
             })
         };
         let is_untrue = |it: &&Told| {
-            (it.stage_mm.is_some() != last.is_warning() || fallen_below(it).is_some())
-                && it.settings == digest
+            let is_outdated =
+                it.stage_mm.is_some() != last.is_warning() || fallen_below(it).is_some();
+            // Stages by earlier settings cannot be held against the river. The peer has done so, and has ended the message.
+            let is_replaced = it.is_ended && it.stage_mm != height(stage);
+            (if it.settings == digest { is_outdated } else { is_replaced })
                 && (&it.heading.sender, it.heading.status)
                     == (&settings.issuer.sender, settings.issuer.status)
                 && it.heading.epoch().is_some_and(|epoch| epoch < last.reading.epoch)
                 && it.heading.expires_ms > Some(at.now_ms)
         };
         let untrue = peers.iter().flat_map(|it| &it.messages).filter(is_untrue);
-        let before = untrue.clone().filter_map(fallen_below).max_by_key(|it| it.level_mm);
+        let before = untrue
+            .clone()
+            .filter(|it| it.settings == digest)
+            .filter_map(fallen_below)
+            .max_by_key(|it| it.level_mm);
         let mut owed = Vec::from_iter(untrue.map(|it| it.heading.clone()));
         // It names them all, since it may push the message that has ended another out of the feed.
         let ended = self.alerts.iter().flat_map(|it| &it.references);

@@ -42,7 +42,9 @@ pub fn load_notices(path: &Path) -> Outbox {
         let json = text.lines().next().filter(|it| text == with_checksum(it));
         Ok(serde_json::from_str(json.ok_or(io::Error::other("its checksum is wrong"))?)?)
     };
-    or_default(path, fs::read_to_string(path).and_then(read))
+    let mut outbox: Outbox = or_default(path, fs::read_to_string(path).and_then(read));
+    outbox.mark_the_superseded();
+    outbox
 }
 
 fn or_default<T: Default>(path: &Path, read: io::Result<T>) -> T {

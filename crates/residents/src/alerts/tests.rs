@@ -3,6 +3,7 @@
 mod brackets;
 mod datum;
 mod language;
+mod late;
 mod notices;
 mod random;
 mod served;

@@ -1,16 +1,18 @@
-//! Takes one reach's alerts forward as its archive grows. The caller gives it the time.
+//! Takes one reach's alerts and notices forward as its archive grows. The caller gives it the time.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use basin_api::wire::OutcomeJson;
-use basin_archive::{Archive, RECENT_REPORT_EPOCHS};
+use basin_archive::{Archive, Gains, RECENT_REPORT_EPOCHS};
 use basin_reading::Epoch;
 
-use super::common::{Common, outcomes};
+use super::common::{Common, LOOK_BACK_EPOCHS, outcomes};
 use super::given::{Given, Moment};
 use super::message::{EXPIRE_MS, Settings};
 use super::peers::Heard;
 use crate::evidence::Evidence;
+use crate::notices::Teller;
 use crate::stale_after_ms;
 
 /// How long a reading waits for earlier epochs, or for reports, that the relay is still fetching.
@@ -23,11 +25,16 @@ pub struct Watcher {
     /// Whether the alerts have taken account of any reading since the start.
     pub has_judged: bool,
     pub peers: Vec<Heard>,
+    /// Only with `[notify]`.
+    pub teller: Option<Teller>,
     /// The time that it has counted since the newest epoch, if nobody confirms a clock that is far ahead of that.
     pub counted_ms: Option<u64>,
     settings: Settings,
     archive: Archive,
     common: Option<Common>,
+    gains: Gains,
+    /// The earliest epoch that has come to prove something else since `common` passed it.
+    changed: Option<Epoch>,
     bracket: Option<Evidence>,
     /// Its sources pass reports on, so those that it lacks are worth waiting for.
     hears_reports: bool,
@@ -46,7 +53,10 @@ impl Watcher {
             given,
             has_judged: false,
             peers: Vec::new(),
+            teller: None,
             settings,
+            gains: archive.gains(),
+            changed: None,
             archive,
             common,
             waiting_since_ms,
@@ -60,7 +70,12 @@ impl Watcher {
     }
 
     /// An epoch's bracket waits for the deadline, since a signed level may still come, and more reports.
-    fn newest_evidence(&mut self, clock_ms: u64, uptime_ms: u64) -> Option<Evidence> {
+    fn newest_evidence(
+        &mut self,
+        gains: &BTreeSet<Epoch>,
+        clock_ms: u64,
+        uptime_ms: u64,
+    ) -> Option<Evidence> {
         let (archive, place, schedule) =
             (&self.archive, &self.settings.place, self.archive.schedule());
         let signed =
@@ -72,10 +87,16 @@ impl Watcher {
             first = first.min(schedule.epoch_at(clock_ms.saturating_sub(EXPIRE_MS)));
             self.look_back_ms = uptime_ms + LOOK_BACK_EVERY_MS;
         }
+        let gained = self.bracket.filter(|it| gains.contains(&it.epoch));
+        self.bracket =
+            gained.and_then(|it| Evidence::at(it.epoch, archive, place)).or(self.bracket);
         let known = self.bracket.into_iter().chain(signed).max_by_key(|it| it.epoch);
-        let newer = (first.max(known.map_or(0, |it| it.epoch + 1))..running).rev();
-        let mut newer = newer.filter(|it| reads_the_disk || archive.has_reports_in_memory(*it));
-        let newest = newer.find(|it| archive.bracket(*it).is_some());
+        let after = known.map_or(0, |it| it.epoch + 1);
+        let newer = (first.max(after)..running).rev();
+        let newer = newer.filter(|it| reads_the_disk || archive.has_reports_in_memory(*it));
+        let fetched = gains.range(after..running.max(after)).rev().copied();
+        let has_bracket = |it: &Epoch| archive.bracket(*it).is_some();
+        let newest = { newer }.find(has_bracket).max({ fetched }.find(has_bracket));
         let newest = newest.and_then(|it| Evidence::at(it, archive, place));
         self.bracket = newest.or(self.bracket);
         newest.or(known)
@@ -88,6 +109,7 @@ impl Watcher {
         let (running, last) = (schedule.epoch_at(clock_ms), self.given.alerts.back());
         let is_at_rest = self.common.as_ref().is_some_and(|it| it.next == running + 1)
             && self.waiting_since_ms.is_none()
+            && self.changed.is_none()
             && last
                 .is_none_or(|it| !it.is_warning() && it.heading().sent_ms + EXPIRE_MS < clock_ms);
         if is_at_rest { schedule.deadline_ms(running).saturating_sub(clock_ms) } else { 0 }
@@ -95,11 +117,28 @@ impl Watcher {
 
     /// Blocks while it reads the disk.
     pub fn step(&mut self, clock_ms: u64, uptime_ms: u64) {
-        let latest = self.newest_evidence(clock_ms, uptime_ms);
-        let Self { given, settings, archive, .. } = self;
+        let (gains, duty) = (self.gains.take(), self.teller.as_ref().and_then(Teller::duty));
+        let changed = |it: &Common| it.first_changed(&self.settings, duty, &self.archive, &gains);
+        self.changed = self.changed.into_iter().chain(self.common.as_ref().and_then(changed)).min();
+        let latest = self.newest_evidence(&gains, clock_ms, uptime_ms);
+        self.judge(latest, clock_ms, uptime_ms);
+        if let Some(teller) = &mut self.teller {
+            teller.heard_ms = latest.map(|it| it.time_ms);
+            let changes = self.common.iter().flat_map(Common::changes);
+            let changes = Vec::from_iter(changes.filter(|it| self.given.was_ever_due(it)));
+            teller.note_alerts(&self.given, &changes, clock_ms);
+        }
+    }
+
+    fn judge(&mut self, latest: Option<Evidence>, clock_ms: u64, uptime_ms: u64) {
+        let Self { given, settings, archive, teller, .. } = self;
+        // Nothing will ever end the last warning of a closed reach. So no message is dated after the closing.
+        let end_ms = archive.closed_from().map_or(u64::MAX, |it| archive.schedule().tick_ms(it));
+        let (has_closed, clock_ms) = (end_ms <= clock_ms, clock_ms.min(end_ms));
+        let counted_ms = self.counted_ms.map_or(clock_ms, |it| it.min(end_ms));
         let stale_ms = stale_after_ms(archive);
         // A reading proves that its time has come, whatever a slow clock says.
-        let now_ms = latest.map_or(0, |it| it.time_ms).max(self.counted_ms.unwrap_or(clock_ms));
+        let now_ms = latest.map_or(0, |it| it.time_ms).max(counted_ms);
         let epochs = settings.place.stage_epochs(archive);
         let mut at = Moment {
             now_ms,
@@ -107,6 +146,7 @@ impl Watcher {
             fresh_from_ms: now_ms.max(clock_ms).saturating_sub(stale_ms),
             datum_from: epochs.start,
             is_upheld: given.is_upheld_by(&self.peers),
+            has_closed,
         };
         if uptime_ms < PATIENCE_MS && latest.is_none_or(|it| it.time_ms < at.fresh_from_ms) {
             return;
@@ -122,7 +162,13 @@ impl Watcher {
         let warning = given.alerts.back().filter(|it| it.is_warning());
         let from_ms = warning.map_or(u64::MAX, |it| it.reading.time_ms);
         let from_ms = from_ms.min(latest.time_ms.saturating_sub(EXPIRE_MS));
-        let from = archive.schedule().epoch_at(from_ms);
+        let mut from = archive.schedule().epoch_at(from_ms);
+        // The agency is also told of what happened during a longer absence.
+        if let Some(teller) = teller {
+            let untold =
+                archive.schedule().epoch_at(teller.look_from_ms(latest.time_ms, uptime_ms));
+            from = from.min(untold.max(latest.epoch.saturating_sub(LOOK_BACK_EPOCHS)));
+        }
 
         let next = self.common.as_ref().map_or(from, |it| it.next);
         let unread = archive.earliest_epoch().map(|earliest| next.max(earliest)..=latest.epoch);
@@ -147,19 +193,23 @@ impl Watcher {
             self.news_ms = uptime_ms;
         }
 
-        let may_look_again = uptime_ms >= self.derived_ms + PATIENCE_MS;
-        self.common.take_if(|it| {
-            it.has_renewed_too_soon(archive, latest.epoch, now_ms)
-                || (may_look_again && it.has_a_gap_been_filled(archive))
-        });
-        let common = self.common.get_or_insert_with(|| {
+        self.common.take_if(|it| it.has_renewed_too_soon(archive, latest.epoch, now_ms));
+        if let Some(epoch) = self.changed.take_if(|_| uptime_ms >= self.derived_ms + PATIENCE_MS) {
+            // Further back than `from`, a new walk finds out how much of the past still matters.
+            self.common = self
+                .common
+                .take()
+                .filter(|_| epoch >= from)
+                .and_then(|it| it.back_to(epoch, archive));
             self.derived_ms = uptime_ms;
+        }
+        let common = self.common.get_or_insert_with(|| {
+            (self.derived_ms, self.changed) = (uptime_ms, None);
             Common::from_before(settings, archive, from)
         });
-        common.read_up_to(settings, archive, latest);
+        common.read_up_to(settings, archive, latest, teller.as_mut());
         // While readings come they date the renewals, so that the relays' clocks need not agree.
-        // A closed reach will never end its last warning, so that is left to expire.
-        let is_silent = uptime_ms > self.news_ms + stale_ms && !archive.has_closed();
+        let is_silent = uptime_ms > self.news_ms + stale_ms && !has_closed;
         if !is_silent {
             at.clock_ms = now_ms;
         }

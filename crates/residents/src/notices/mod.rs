@@ -4,7 +4,10 @@
 //! arrives from every relay: its `id` is the same each time. Each reach has its own queue, which keeps its
 //! notices in order. Neither the receiver nor the disk can hold up the feed or one another.
 
+pub mod notice;
 pub mod outbox;
+pub mod queue;
+pub mod teller;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -16,21 +19,18 @@ use basin_api::client::{Client, is_server};
 use basin_reading::warning::Warning;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use self::notice::{Notice, Subject};
 pub use self::outbox::Outbox;
-use self::outbox::{Notice, Subject};
-use crate::{AlertMemory, AlertStatus, Place, Reach};
+use self::queue::{Reply, Rounds};
+pub use self::teller::Teller;
+use crate::{AlertMemory, Reach};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 pub const POST_TIMEOUT: Duration = Duration::from_secs(10);
 const FIRST_RETRY: Duration = Duration::from_secs(1);
 const LAST_RETRY: Duration = Duration::from_secs(15);
-/// These say that the receiver will never take this notice. To repeat it would hold back the next.
-const FINAL_REFUSALS: [u16; 3] = [400, 413, 422];
-/// The receiver has it already.
-const CONFLICT: u16 = 409;
 
 /// The table `[notify]`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,12 +80,10 @@ impl Notify {
     }
 }
 
-/// Makes and posts the notices of one reach.
+/// Posts the notices of one reach, and tells of its silences.
 pub struct Notifier {
     pub reach: Reach,
-    /// With only the duty officer's stages.
-    pub duty: Place,
-    pub status: AlertStatus,
+    pub subject: Subject,
     pub notify: Notify,
     pub client: Client,
     pub memory: AlertMemory,
@@ -95,76 +93,70 @@ pub struct Notifier {
 impl Notifier {
     pub async fn run(self) {
         tokio::join!(
-            self.keep_watching(&self.outbox),
-            self.keep_posting(&self.outbox),
+            self.watch_for_silence(),
+            self.keep_posting(),
             self.memory.keep_saving_notices(&self.reach, &self.outbox)
         );
     }
 
-    async fn keep_watching(&self, outbox: &watch::Sender<Outbox>) {
-        let (archive, mut given) = (&self.reach.archive, self.reach.given.subscribe());
-        let subject = Subject { place: &self.duty, status: self.status };
+    /// The outbox, and what fills it from the course of the river.
+    pub fn telling(&self) -> (watch::Sender<Outbox>, Teller) {
+        let (ledger, now_ms) =
+            (self.outbox.borrow().ledger.clone(), self.reach.archive.present_ms());
+        (self.outbox.clone(), Teller::new(self.subject.clone(), ledger, now_ms))
+    }
+
+    /// It reads no disk, so it goes on while one stalls.
+    async fn watch_for_silence(&self) {
+        let archive = &self.reach.archive;
         let silence_ms = u64::from(self.notify.silent_after_s) * 1000;
         let silence_ms = silence_ms.max(crate::stale_after_ms(archive));
-        outbox.send_if_modified(|it| it.note_stages(&self.duty));
         loop {
-            // The feed's watcher has waited for this epoch's reports, and knows its scale.
-            let judged = given.borrow_and_update().course.latest;
-            let unread = judged.and_then(|it| outbox.borrow().unread(&self.duty, archive, it));
-            let mut readings = Vec::new();
-            if let Some(epochs) = unread {
-                let (archive, duty) = (archive.clone(), self.duty.clone());
-                let read = spawn_blocking(move || outbox::read(&duty, &archive, epochs));
-                readings = read.await.unwrap_or_default();
-            }
-            let newest_ms = judged.map(|it| it.time_ms).max(archive.latest().map(|it| it.time_ms));
-            let now_ms = archive.present_ms();
-            outbox.send_if_modified(|it| {
-                (!archive.has_closed() && it.note_silence(subject, newest_ms, now_ms, silence_ms))
-                    | it.note_alerts(subject, &given.borrow(), now_ms)
-                    | it.note_readings(subject, &readings)
+            let signed = archive.store().newest_signed();
+            let newest_ms = signed.map(|(epoch, _)| archive.schedule().tick_ms(epoch));
+            let judged_ms = self.reach.given.borrow().course.latest.map(|it| it.time_ms);
+            let (newest_ms, now_ms) = (newest_ms.max(judged_ms), archive.present_ms());
+            self.outbox.send_if_modified(|it| {
+                !archive.has_closed()
+                    && it.note_silence(&self.subject, newest_ms, now_ms, silence_ms)
             });
-            timeout(LOOK_EVERY, given.changed()).await.ok();
+            sleep(LOOK_EVERY).await;
         }
     }
 
-    async fn keep_posting(&self, outbox: &watch::Sender<Outbox>) {
-        let (reach, mut changes) = (self.reach.place.reach, outbox.subscribe());
-        let warn = |why: Option<String>| {
-            let warning = why.map(|why| Warning::NoticesFail(why.into()));
-            self.reach.archive.set_process_warnings("posting", Vec::from_iter(warning));
-        };
-        let mut pause = FIRST_RETRY;
+    async fn keep_posting(&self) {
+        let (reach, mut changes) = (self.reach.place.reach, self.outbox.subscribe());
+        let warn = |it| self.reach.archive.set_process_warnings("posting", it);
+        let mut rounds = Rounds::default();
         loop {
-            let next = changes.borrow_and_update().next();
+            let next = rounds.next(changes.borrow_and_update().waiting()).cloned();
             let Some(notice) = next else {
-                changes.changed().await.ok();
+                let news = |it: &Outbox| rounds.has_news(it.waiting());
+                if changes.borrow().waiting().is_empty() {
+                    warn(Vec::new());
+                    changes.wait_for(|it| !it.waiting().is_empty()).await.ok();
+                    rounds = Rounds::default();
+                } else {
+                    let pause = FIRST_RETRY.saturating_mul(2_u32.saturating_pow(rounds.idle()));
+                    timeout(pause.min(LAST_RETRY), changes.wait_for(news)).await.ok();
+                    rounds.begin();
+                }
                 continue;
             };
             let (id, answer) = (&notice.id, self.post(&notice).await);
-            let why = match answer {
-                Ok(200..300 | CONFLICT) => None,
-                Ok(status) => Some(format!("HTTP {status}")),
-                Err(ref why) => Some(why.clone()),
-            };
-            match &why {
-                None => tracing::info!(%reach, id, "a notice was delivered"),
-                Some(why) if answer.is_ok_and(|it| FINAL_REFUSALS.contains(&it)) => {
-                    tracing::error!(%reach, id, why, text = notice.text, "a notice was refused for good");
-                }
-                Some(why) => {
-                    if pause == FIRST_RETRY {
-                        tracing::warn!(%reach, id, why, "a notice waits, and is posted again");
-                    }
-                    warn(Some(format!("{why}. They wait, and are posted again")));
-                    sleep(pause).await;
-                    pause = LAST_RETRY.min(2 * pause);
-                    continue;
-                }
+            let reply = Reply::of(answer.as_ref().ok().copied());
+            rounds.note(id, reply);
+            if reply == Reply::Taken {
+                tracing::info!(%reach, id, "a notice was delivered");
+                self.outbox.send_modify(|it| it.remove(id));
+                continue;
             }
-            warn(why.map(|why| format!("{why}. One is lost: see the log")));
-            outbox.send_modify(|it| it.remove(id));
-            pause = FIRST_RETRY;
+            let why = answer.map_or_else(|why| why, |status| format!("HTTP {status}"));
+            if rounds.idle() == 0 {
+                tracing::warn!(%reach, id, why, "a notice waits, and is posted again");
+            }
+            let why = format!("{why}. They wait, and are posted again");
+            warn(vec![Warning::NoticesFail(why.into())]);
         }
     }
 

@@ -93,6 +93,21 @@ fn a_calibration_does_not_cut_the_wait_for_the_all_clear_short() {
 }
 
 #[test]
+fn the_warning_of_a_calibrated_reach_that_has_lost_its_stages_is_renewed_only_while_it_is_true() {
+    let (mut relay, mut consumer) = (Relay::new(), Consumer::default());
+    calibrate(&relay);
+    relay.restart(&converted(), 20);
+    relay.learn(20..21, ZERO_MM + MAJOR_MM);
+    assert_eq!(consumer.poll(&mut relay, 20), [MAJOR]);
+    relay.restart(&EXAMPLE.replace("r07", "r08"), 21);
+    for minute in 21..250 {
+        relay.learn(minute..minute + 1, ZERO_MM + if minute < 120 { MAJOR_MM } else { CALM_MM });
+        let is_warned = !consumer.poll(&mut relay, minute).is_empty();
+        assert!(if minute < 120 { is_warned } else { !is_warned || minute < 210 }, "{minute}");
+    }
+}
+
+#[test]
 fn a_peers_warning_does_not_make_a_lower_datum_pass_for_a_fall() {
     let lower = EXAMPLE.replace("level_mm = 6000", "level_mm = 5900");
     let lower = lower.replace("hysteresis_mm", "datum = 'NAVD88'\nhysteresis_mm");

@@ -1,60 +1,98 @@
 //! What the agency's system is told.
 
 use super::*;
-use crate::AlertStatus;
-use crate::notices::outbox::{Kind, MOST_WAITING, Notice, Outbox, Subject, read};
+use crate::notices::notice::{Kind, Notice, Subject};
+use crate::notices::queue::{Reply, Rounds};
+use crate::notices::{Outbox, Teller};
 
 const NOTIFY: &str = "[notify]\nurl = 'https://warnings.example.org/basin'\n[alerts]";
 
 /// The top stage is the duty officer's.
-fn config() -> String {
+pub fn config() -> String {
     EXAMPLE.replace("[alerts]", NOTIFY).replace("response = \"Evacuate\"", "notify_only = true")
 }
 
-struct Agency {
-    relay: Relay,
+pub struct Agency {
+    pub relay: Relay,
     outbox: Outbox,
-    settings: String,
+    pub settings: String,
 }
 
 impl Agency {
     fn new() -> Self {
+        Self::with(&config())
+    }
+
+    pub fn with(config: &str) -> Self {
         let mut relay = Relay::new();
-        relay.restart(&config(), 0);
-        Self { relay, outbox: Outbox::default(), settings: config() }
+        relay.start_with(Given::default(), config, 0);
+        let mut agency = Self { relay, outbox: Outbox::default(), settings: config.into() };
+        agency.reload(0);
+        agency
     }
 
-    fn run(&mut self, minute: u64) {
+    fn subject(&self) -> Subject {
+        let config = Config::parse(&self.settings).unwrap();
+        let [_, place] = config.place(ReachId(7)).public_and_duty();
+        Subject { place, status: config.alerts.unwrap().status }
+    }
+
+    pub fn run(&mut self, minute: u64) {
         self.relay.run(minute);
-        let [_, duty] = Config::parse(&self.settings).unwrap().reaches[0].public_and_duty();
-        self.outbox.note_stages(&duty);
-        let (archive, given) = (&self.relay.archive, &self.relay.watcher.given);
-        let subject = Subject { place: &duty, status: AlertStatus::Actual };
-        let unread = given.course.latest.and_then(|it| self.outbox.unread(&duty, archive, it));
-        let readings = unread.map(|it| read(&duty, archive, it)).unwrap_or_default();
-        let newest_ms = given.course.latest.map(|it| it.time_ms);
-        self.outbox.note_silence(subject, newest_ms, time_ms(minute), 300_000);
-        self.outbox.note_alerts(subject, given, time_ms(minute));
-        self.outbox.note_readings(subject, &readings);
+        self.outbox.note_news(self.relay.watcher.teller.as_mut().unwrap());
+        self.outbox.note_silence(&self.subject(), None, time_ms(minute), 300_000);
     }
 
-    fn flow(&mut self, minutes: Range<u64>, level_mm: i32) {
+    pub fn flow(&mut self, minutes: Range<u64>, level_mm: i32) {
         self.relay.learn(minutes.clone(), level_mm);
         self.run(minutes.end - 1);
     }
 
-    fn restart(&mut self) {
+    pub fn reload(&mut self, minute: u64) {
+        self.relay.restart(&self.settings, minute);
+        let teller = Teller::new(self.subject(), self.outbox.ledger.clone(), time_ms(minute));
+        self.relay.watcher.teller = Some(teller);
+    }
+
+    pub fn restart(&mut self, minute: u64) {
         self.outbox = serde_json::from_value(serde_json::json!(self.outbox)).unwrap();
+        let given = &mut self.relay.watcher.given;
+        *given = serde_json::from_value(serde_json::json!(given)).unwrap();
+        self.reload(minute);
     }
 
-    fn take(&mut self) -> Vec<Notice> {
-        let next = || self.outbox.next().inspect(|it| self.outbox.remove(&it.id));
-        std::iter::from_fn(next).collect()
+    pub fn take(&mut self) -> Vec<Notice> {
+        let all = self.outbox.waiting().to_vec();
+        all.iter().for_each(|it| self.outbox.remove(&it.id));
+        all
     }
 
-    fn told(&mut self) -> Vec<(Kind, Option<String>, bool)> {
+    pub fn told(&mut self) -> Vec<(Kind, Option<String>, bool)> {
         self.take().into_iter().map(|it| (it.kind, it.stage, it.superseded)).collect()
     }
+
+    fn stages_told(&mut self) -> Vec<Option<String>> {
+        self.told().into_iter().filter(|it| it.0 == Kind::Stage).map(|it| it.1).collect()
+    }
+
+    /// One round of posts. Returns the notices that were tried.
+    fn post(&mut self, rounds: &mut Rounds, answer: impl Fn(&Notice) -> u16) -> Vec<Notice> {
+        let mut tried = Vec::new();
+        while let Some(notice) = rounds.next(self.outbox.waiting()).cloned() {
+            let reply = Reply::of(Some(answer(&notice)));
+            rounds.note(&notice.id, reply);
+            if reply == Reply::Taken {
+                self.outbox.remove(&notice.id);
+            }
+            tried.push(notice);
+        }
+        rounds.begin();
+        tried
+    }
+}
+
+fn major() -> Option<String> {
+    Some("Major flood".into())
 }
 
 #[test]
@@ -63,7 +101,7 @@ fn the_duty_officer_hears_of_a_crest_between_two_looks_and_the_public_does_not()
     agency.flow(0..10, CALM_MM);
     agency.relay.learn(10..11, MAJOR_MM);
     agency.relay.learn(11..12, 5950);
-    agency.restart();
+    agency.restart(12);
     agency.flow(12..13, 4500);
     assert_eq!(
         agency.told(),
@@ -74,7 +112,7 @@ fn the_duty_officer_hears_of_a_crest_between_two_looks_and_the_public_does_not()
         ]
     );
     assert!(agency.relay.watcher.given.documents().all(|it| !it.xml.contains("Major")));
-    agency.restart();
+    agency.restart(13);
     agency.flow(13..14, 4500);
     assert_eq!(agency.told(), []);
 }
@@ -93,18 +131,18 @@ fn two_relays_give_each_notice_the_same_id() {
     });
     assert_eq!(ids[0], ids[1]);
     use Kind::*;
-    assert!(ids[0].iter().map(|it| it.0).eq([Alert, Stage, Silent, Resumed, Alert, Stage]));
+    assert!(ids[0].iter().map(|it| it.0).eq([Alert, Stage, Silent, Alert, Stage, Resumed]));
 }
 
 #[test]
 fn a_silence_is_told_once_and_not_while_a_relay_catches_up() {
     let mut agency = Agency::new();
     agency.flow(0..10, CALM_MM);
-    agency.restart();
+    agency.restart(100);
     agency.run(100);
     assert_eq!(agency.told(), []);
     agency.run(106);
-    agency.restart();
+    agency.restart(107);
     agency.relay.learn(10..50, CALM_MM);
     (107..120).for_each(|it| agency.run(it));
     assert_eq!(agency.told(), [(Kind::Silent, None, false)]);
@@ -136,24 +174,133 @@ fn a_stage_that_is_taken_out_of_the_settings_is_forgotten() {
         agency.flow(0..1, MAJOR_MM);
         assert_eq!(stages_told(&mut agency).len(), 1);
         agency.settings = other;
+        agency.reload(1);
         agency.flow(1..5, CALM_MM);
-        agency.restart();
         agency.settings = config();
+        agency.restart(5);
         agency.flow(5..6, MAJOR_MM);
         assert!(matches!(&stages_told(&mut agency)[..], [it] if it.text.contains("has reached")));
     }
 }
 
-#[test]
-fn a_full_queue_drops_only_superseded_notices() {
+/// 96 alerts wait.
+fn restless() -> Agency {
     let mut agency = Agency::new();
-    agency.flow(0..1, CALM_MM);
-    agency.flow(1..2, MAJOR_MM);
-    agency.flow(2..3, CALM_MM);
-    (3..100).for_each(|it| agency.flow(it..it + 1, [CALM_MM, 3500][it as usize % 2]));
+    (0..97).for_each(|it| agency.flow(it..it + 1, [CALM_MM, 3500][it as usize % 2]));
+    agency
+}
+
+#[test]
+fn no_notice_is_dropped_or_reordered_however_long_the_receiver_fails() {
+    for status in [400, 401, 500, 503] {
+        let (mut agency, mut rounds) = (restless(), Rounds::default());
+        let all = agency.outbox.waiting().to_vec();
+        let posts: usize = (0..30).map(|_| agency.post(&mut rounds, |_| status).len()).sum();
+        assert!(all.len() == 96 && posts <= 96 + 2 * 30, "{posts} posts after {status}");
+        assert_eq!(agency.post(&mut rounds, |_| 204), all);
+    }
+}
+
+#[test]
+fn a_refused_notice_blocks_no_other_and_is_posted_again_as_superseded() {
+    for status in [400, 403, 413, 422, 500] {
+        let (mut agency, mut rounds) = (Agency::new(), Rounds::default());
+        let answer = |it: &Notice| if it.text.contains("Flood watch") { status } else { 200 };
+        for (minute, level_mm) in (0..).zip([CALM_MM, 3500, MAJOR_MM]) {
+            agency.flow(minute..minute + 1, level_mm);
+            agency.post(&mut rounds, answer);
+        }
+        agency.restart(3);
+        assert_eq!(agency.told(), [(Kind::Alert, Some("Flood watch".into()), true)]);
+    }
+}
+
+#[test]
+fn a_flood_during_a_long_absence_is_told_however_slowly_it_is_copied() {
+    let mut agency = Agency::new();
+    agency.flow(0..10, CALM_MM);
+    agency.restart(600);
+    agency.flow(600..601, CALM_MM);
+    agency.flow(601..602, 3500);
+    agency.take();
+    agency.restart(602);
+    agency.run(602);
+    for (minutes, level_mm) in [(22..600, CALM_MM), (20..22, MAJOR_MM), (10..20, CALM_MM)] {
+        agency.relay.learn(minutes, level_mm);
+        agency.run(603);
+    }
+    let mut told = agency.told();
+    told.retain(|it| it.2);
+    told.sort_by_key(|it| it.0 == Kind::Stage);
+    let stages = Vec::from_iter(told.into_iter().map(|it| it.1));
+    assert_eq!(stages, [Some("Flood".into()), None, major()]);
+}
+
+#[test]
+fn a_stage_that_was_told_as_a_test_is_told_again_when_the_notices_become_real() {
+    let mut agency = Agency::with(&config().replacen("Actual", "Test", 1));
+    agency.flow(0..1, MAJOR_MM);
+    let test = agency.take().pop().unwrap();
+    agency.settings = config();
+    agency.reload(0);
+    agency.run(0);
+    agency.flow(1..3, MAJOR_MM);
+    let real = Vec::from_iter(agency.take().into_iter().filter(|it| it.kind == Kind::Stage));
+    let [real] = &real[..] else { panic!("{real:?}") };
+    assert_eq!((real.status, &real.stage), (crate::AlertStatus::Actual, &major()));
+    assert_ne!(real.id, test.id);
+}
+
+#[test]
+fn a_stage_that_is_moved_is_neither_held_against_the_past_nor_called_fallen_below() {
+    let mut agency = Agency::new();
+    for (minutes, level_mm) in [(0..1, CALM_MM), (1..2, 5000), (2..4, CALM_MM)] {
+        agency.flow(minutes, level_mm);
+    }
+    agency.settings = config().replace("= 6000", "= 4800");
+    agency.restart(4);
+    agency.flow(4..5, CALM_MM);
+    assert_eq!(agency.stages_told(), []);
+    agency.flow(5..6, 5000);
+    agency.settings = config().replace("= 6000", "= 48000");
+    agency.reload(6);
+    agency.flow(6..8, 5000);
+    assert_eq!(agency.stages_told(), [major()]);
+    agency.flow(8..9, 4500);
+    assert_eq!(agency.stages_told(), [None]);
+}
+
+#[test]
+fn each_silence_of_a_relay_without_readings_has_an_id_of_its_own() {
+    let ids = [0, 100].map(|start| {
+        let mut agency = Agency::new();
+        (start..start + 7).for_each(|it| agency.run(it));
+        agency.flow(start + 7..start + 8, CALM_MM);
+        Vec::from_iter(agency.take().into_iter().map(|it| it.id))
+    });
+    assert!(ids[0].len() == 2 && ids[1].iter().all(|it| !ids[0].contains(it)), "{ids:?}");
+}
+
+#[test]
+fn the_outbox_of_format_10_is_carried_on() {
+    let mut agency = Agency::new();
+    agency.flow(0..1, MAJOR_MM);
+    agency.flow(1..2, 4500);
+    agency.flow(2..3, MAJOR_MM);
+    let mut waiting = agency.take();
+    waiting.iter_mut().for_each(|it| it.superseded = false);
+    let seen = [&agency.relay.watcher.given.alerts[0].heading().name];
+    let old = serde_json::json!({"waiting": waiting, "seen": seen, "stage": "Major flood",
+        "judged_ms": time_ms(2), "silent_since_ms": null});
+    agency.outbox = serde_json::from_value(old).unwrap();
+    agency.outbox.mark_the_superseded();
+    agency.reload(5);
+    agency.relay.learn(3..5, 5950);
+    agency.flow(5..6, 5950);
     let told = agency.told();
-    assert_eq!((told.len(), &told[0]), (MOST_WAITING, &(Kind::Stage, None, false)));
-    assert_eq!(told.last(), Some(&(Kind::Alert, Some("Flood watch".into()), false)));
+    assert_eq!(Vec::from_iter(told.iter().map(|it| it.2)), [false, true, true, false]);
+    agency.flow(6..7, 4500);
+    assert_eq!(agency.stages_told(), [None]);
 }
 
 #[test]

@@ -6,16 +6,20 @@ use rand_core::{RngCore, SeedableRng};
 use super::*;
 
 const FAULTS_END: u64 = 200;
-const LEVELS_MM: [i32; 8] = [1000, 1000, 2950, 3200, 3950, 4500, 5950, 6500];
+pub const LEVELS_MM: [i32; 8] = [1000, 1000, 2950, 3200, 3950, 4500, 5950, 6500];
 
-struct Dice(ChaCha8Rng);
+pub struct Dice(ChaCha8Rng);
 
 impl Dice {
-    fn percent(&mut self, chance: u32) -> bool {
+    pub fn new(seed: u64) -> Self {
+        Self(ChaCha8Rng::seed_from_u64(seed))
+    }
+
+    pub fn percent(&mut self, chance: u32) -> bool {
         self.0.next_u32() % 100 < chance
     }
 
-    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+    pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
         choices[self.0.next_u32() as usize % choices.len()]
     }
 
@@ -99,7 +103,7 @@ fn check_warned(
 fn play(seed: u64, wait_minutes: u64) {
     let example = EXAMPLE
         .replace("hysteresis_mm = 100", &format!("all_clear_after_s = {}", 60 * wait_minutes));
-    let mut dice = Dice(ChaCha8Rng::seed_from_u64(seed));
+    let mut dice = Dice::new(seed);
     let mut relays = [(); 3].map(|()| Troubled {
         relay: Relay::new(),
         config: EXAMPLE.into(),
