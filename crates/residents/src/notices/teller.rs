@@ -138,7 +138,8 @@ impl Teller {
 
         let at = ledger.turns.partition_point(|it| it.time_ms < reading.time_ms);
         let before = ledger.turns[..at].last();
-        let mut stage = next_stage(place, before.and_then(|it| named(it.held.as_ref()?)), reading);
+        let held = before.and_then(|it| named(it.held.as_ref()?));
+        let mut stage = next_stage(place, held, reading);
         // The river has not fallen below a stage that has been set higher, perhaps by a typing error.
         if let Some(turn) = before.filter(|it| it.time_ms >= datum_from_ms)
             && let Some(old) = turn.said.as_ref().filter(|it| turn.held.as_ref() == Some(&it.name))
@@ -146,7 +147,9 @@ impl Teller {
         {
             stage = higher(stage, stage_of(turn));
         }
-        let mut said = before.and_then(said_by);
+        // It is news if it differs from what was said, or from what later evidence has shown to be so.
+        let said = before.and_then(said_by);
+        let mut said = if said == stage { held } else { said };
         if let Some(turn) = ledger.turns.get_mut(at).filter(|it| it.time_ms == reading.time_ms) {
             stage = higher(stage, stage_of(turn).filter(|_| turn.is_proved));
             turn.held = stage.map(|it| it.name.clone());

@@ -127,6 +127,13 @@ fn play(agency: &mut Agency, river: &[Vec<Piece>], mut dice: Option<&mut Dice>) 
     told
 }
 
+fn list(notices: &[&Notice]) -> String {
+    notices
+        .iter()
+        .map(|it| format!("{} {} {:?} {}\n", it.id, it.time, it.stage, it.superseded))
+        .collect()
+}
+
 #[test]
 fn whatever_the_order_of_its_evidence_a_flood_ends_in_the_same_warning_and_the_same_notices() {
     for seed in 0..std::env::var("BASIN_RIVERS").map_or(60, |it| it.parse().unwrap()) {
@@ -157,7 +164,13 @@ fn whatever_the_order_of_its_evidence_a_flood_ends_in_the_same_warning_and_the_s
                 let stands_in =
                     |it: &&Notice| it.stage == notice.stage && spell.contains(&epoch(it));
                 let is_told = ids.contains(&notice.id) || told.iter().any(stands_in);
-                assert!(is_told, "never told: {} {:?}", notice.id, notice.stage);
+                assert!(
+                    is_told,
+                    "{} is among\n{}\nbut not\n{}",
+                    notice.id,
+                    list(&owed),
+                    list(&told)
+                );
             }
         }
     }
