@@ -36,13 +36,14 @@ type Listed = BTreeMap<ReachId, StagesByDatum>;
 #[derive(Clone)]
 pub struct Stages {
     pub memory: Memory,
-    /// Rings when some reach's readings have moved to another datum.
+    /// Rings when some reach's readings have moved to another datum, or the remembered stages have been read late.
     pub outdated: Arc<Notify>,
 }
 
 impl Stages {
     pub fn open(pin_dir: &Path) -> Self {
-        Self { memory: Memory::open(pin_dir), outdated: Arc::default() }
+        let outdated = Arc::<Notify>::default();
+        Self { memory: Memory::open(pin_dir, outdated.clone()), outdated }
     }
 
     /// The settings to go by now, with each reach's stages on one datum, and the route that lists them all.

@@ -100,7 +100,7 @@ impl Residents {
         let notifiers = Vec::from_iter(reaches.values().map(notifier));
         let feed = config.alerts.map(|issuer| Feed::new(issuer, http));
         let task = |(reach, notifier): (&Reach, &Option<Notifier>)| {
-            let telling = notifier.as_ref().map(Notifier::telling);
+            let telling = notifier.as_ref().map(|it| (it.outbox.clone(), it.subject.clone()));
             Task::open(reach.clone(), &config.title, feed.as_ref(), memory, telling)
         };
         let tasks = reaches.values().zip(&notifiers).map(task).collect();

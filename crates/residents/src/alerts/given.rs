@@ -65,6 +65,15 @@ impl Given {
         self.cancels.iter().chain(self.alerts.iter().map(|it| &it.document))
     }
 
+    /// Puts what an earlier run saved before what this one has given without it.
+    pub fn follow(&mut self, saved: Self) {
+        let since = std::mem::replace(self, saved).alerts;
+        self.alerts.retain(|old| since.iter().all(|it| !it.is(old)));
+        self.alerts.extend(since);
+        self.alerts.make_contiguous().sort_by_key(|it| it.heading().sent_ms);
+        self.alerts.drain(..self.alerts.len().saturating_sub(ALERTS_KEPT));
+    }
+
     pub fn configure(&mut self, settings: &Settings, now_ms: u64) {
         let digest = settings.digest();
         let since = |(old, since_ms)| if old == digest { now_ms.min(since_ms) } else { now_ms };

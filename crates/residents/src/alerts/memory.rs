@@ -1,11 +1,14 @@
 //! Keeps the alerts that a relay has given, and the notices that it owes: in memory across a reload, and on disk across a restart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Release;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use basin_archive::lock;
+use basin_archive::saved::Fault;
 use basin_reading::ReachId;
 use basin_reading::warning::Warning;
 use serde::Serialize;
@@ -30,6 +33,8 @@ pub struct AlertMemory {
     outboxes: Arc<Mutex<BTreeMap<ReachId, watch::Sender<Outbox>>>>,
     /// What each peer last said, by its address.
     heard: Arc<Mutex<BTreeMap<ReachId, BTreeMap<String, Heard>>>>,
+    /// The files that could not be read. Nothing is written over them until they have been.
+    unread: Arc<Mutex<BTreeSet<PathBuf>>>,
     /// One file is written at a time. So a stalled disk holds one thread, and no write overtakes another.
     turn: Arc<tokio::sync::Mutex<()>>,
 }
@@ -38,8 +43,8 @@ impl AlertMemory {
     /// `dir` must outlast the archives: nobody else may know the name of a warning that this relay
     /// has given.
     pub fn new(dir: &Path) -> Self {
-        let (given, outboxes, heard, turn) = Default::default();
-        Self { dir: dir.into(), given, outboxes, heard, turn }
+        let (given, outboxes, heard, unread, turn) = Default::default();
+        Self { dir: dir.into(), given, outboxes, heard, unread, turn }
     }
 
     pub fn has_a_message(&self, reach: ReachId, now_ms: u64) -> bool {
@@ -68,9 +73,50 @@ impl AlertMemory {
         match given.insert(reach.place.reach, reach.given.subscribe()) {
             Some(before) => before.borrow().clone(),
             None => {
-                saved::load(&self.path(reach, "alerts"), settings, site, reach.archive.present_ms())
+                let (path, now_ms) = (self.path(reach, "alerts"), reach.archive.present_ms());
+                self.or_later(saved::load(&path, settings, site, now_ms))
             }
         }
+    }
+
+    /// A file that cannot be read holds back no warning: the relay starts without it.
+    fn or_later<T: Default>(&self, loaded: Result<T, Fault>) -> T {
+        loaded.unwrap_or_else(|fault| {
+            lock(&self.unread).insert(fault.path);
+            T::default()
+        })
+    }
+
+    /// Returns once it has read a file of the reach that could not be read before, and has added what that holds.
+    pub(super) async fn read_late(&self, reach: &Reach, settings: &Settings, site: &str) {
+        let (settings, site, archive) = (settings.clone(), site.to_owned(), reach.archive.clone());
+        let alerts = move |it: &Path| saved::load(it, &settings, &site, archive.present_ms());
+        tokio::select! {
+            saved = self.keep_reading(self.path(reach, "alerts"), alerts) => {
+                reach.given.send_modify(|it| it.follow(saved));
+                reach.alerts_revision.fetch_add(1, Release);
+            }
+            saved = self.keep_reading(self.path(reach, "notices"), saved::load_notices) => {
+                lock(&self.outboxes)[&reach.place.reach].send_modify(|it| it.follow(saved));
+            }
+        }
+    }
+
+    /// It never returns if the file has been read already.
+    async fn keep_reading<T: Send + 'static>(
+        &self,
+        path: PathBuf,
+        load: impl Fn(&Path) -> Result<T, Fault> + Clone + Send + 'static,
+    ) -> T {
+        while lock(&self.unread).contains(&path) {
+            sleep(RETRY_EVERY).await;
+            let (file, load) = (path.clone(), load.clone());
+            if let Ok(Ok(saved)) = spawn_blocking(move || load(&file)).await {
+                lock(&self.unread).remove(&path);
+                return saved;
+            }
+        }
+        std::future::pending().await
     }
 
     /// An alert is served even if it cannot be saved: a full disk must not silence a flood warning.
@@ -83,7 +129,8 @@ impl AlertMemory {
 
     /// As with the alerts, the file is read only once.
     pub(crate) fn outbox(&self, reach: &Reach) -> watch::Sender<Outbox> {
-        let load = || watch::Sender::new(saved::load_notices(&self.path(reach, "notices")));
+        let load =
+            || watch::Sender::new(self.or_later(saved::load_notices(&self.path(reach, "notices"))));
         lock(&self.outboxes).entry(reach.place.reach).or_insert_with(load).clone()
     }
 
@@ -102,8 +149,11 @@ impl AlertMemory {
         T: Clone + Serialize + Send + 'static,
     {
         let attempt = || async {
-            let turn = self.turn.clone().lock_owned().await;
-            let (path, value) = (self.path(reach, what), value.borrow().clone());
+            let (turn, path) = (self.turn.clone().lock_owned().await, self.path(reach, what));
+            if lock(&self.unread).contains(&path) {
+                return Err(io::Error::other("what it holds has yet to be read"));
+            }
+            let value = value.borrow().clone();
             spawn_blocking(move || (saved::save(&path, &value), turn).0).await?
         };
         if let Err(error) = attempt().await {

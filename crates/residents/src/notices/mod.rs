@@ -99,13 +99,6 @@ impl Notifier {
         );
     }
 
-    /// The outbox, and what fills it from the course of the river.
-    pub fn telling(&self) -> (watch::Sender<Outbox>, Teller) {
-        let (ledger, now_ms) =
-            (self.outbox.borrow().ledger.clone(), self.reach.archive.present_ms());
-        (self.outbox.clone(), Teller::new(self.subject.clone(), ledger, now_ms))
-    }
-
     /// It reads no disk, so it goes on while one stalls.
     async fn watch_for_silence(&self) {
         let archive = &self.reach.archive;

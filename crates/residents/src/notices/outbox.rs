@@ -47,6 +47,14 @@ impl Outbox {
         std::mem::take(&mut self.waiting).into_iter().for_each(|it| self.push(it));
     }
 
+    /// Puts what an earlier run saved before what this one has made without it. Some notices are then made again.
+    pub fn follow(&mut self, saved: Self) {
+        let since = std::mem::replace(&mut self.waiting, saved.waiting);
+        since.into_iter().for_each(|it| self.push(it));
+        self.ledger = saved.ledger;
+        self.silent_since_ms = self.silent_since_ms.or(saved.silent_since_ms);
+    }
+
     pub fn note_news(&mut self, teller: &mut Teller) -> bool {
         self.heard_ms = self.heard_ms.max(teller.heard_ms);
         let news = teller.take_news();

@@ -14,7 +14,7 @@ pub fn config() -> String {
 
 pub struct Agency {
     pub relay: Relay,
-    outbox: Outbox,
+    pub outbox: Outbox,
     pub settings: String,
 }
 

@@ -40,7 +40,7 @@ impl Relay {
 
     fn reload_with(&mut self, config: &str, minute: u64) {
         let given = saved::load(&self.file(), &settings(config), "http://relay", time_ms(minute));
-        self.start_with(given, config, minute);
+        self.start_with(given.unwrap(), config, minute);
     }
 
     fn warning_of_format_5(&self) -> serde_json::Value {
@@ -125,7 +125,7 @@ fn a_damaged_digit_on_the_disk_forges_no_alert() {
     relay.reload(20);
     assert_eq!(consumer.poll(&mut relay, 20), [MAJOR]);
     assert_eq!(consumer.sent_minutes(), [10]);
-    assert_eq!(fs::read_to_string(relay.file().with_extension("damaged")).unwrap(), damaged);
+    assert_eq!(fs::read_to_string(relay.file().with_added_extension("damaged")).unwrap(), damaged);
 }
 
 #[test]
@@ -277,6 +277,40 @@ async fn an_alert_that_cannot_be_saved_outlasts_a_reload_and_is_saved_later() {
         () = mend => {}
     }
     assert!(fs::read_to_string(dir.join("alerts-r07.json")).unwrap().contains(MAJOR));
+}
+
+#[tokio::test]
+async fn files_that_cannot_be_read_are_not_written_over_and_count_once_they_can() {
+    let mut agency = notices::Agency::with(&notices::config());
+    agency.flow(19..20, MAJOR_MM);
+    let (dir, mut relay) = (TempDir::new().unwrap(), Relay::new());
+    let files = ["alerts-r07.json", "notices-r07.json"].map(|it| relay.dir.path().join(it));
+    let kept = ["alerts", "notices"].map(|it| dir.path().join(it));
+    saved::save(&kept[0], &agency.relay.watcher.given).unwrap();
+    saved::save(&kept[1], &agency.outbox).unwrap();
+    // Root may read a file of any mode, but nobody gets to the end of this link.
+    files.iter().for_each(|it| std::os::unix::fs::symlink(it, it).unwrap());
+    let config = notices::config().replace("https://warnings.example.org", "http://127.0.0.1:0");
+    let watching = tokio::spawn(relay.open(&config, "a:1").unwrap().watch());
+    let complaints = || {
+        relay.archive.publish_status(Default::default());
+        relay.archive.status().warnings.iter().filter(|it| **it == Warning::AlertsUnsaved).count()
+    };
+    until(|| complaints() == 2).await;
+    assert!(files.iter().all(|it| it.is_symlink()), "a file has been written over");
+    kept.iter().zip(&files).for_each(|(kept, file)| {
+        fs::copy(kept, file.with_extension("back")).unwrap();
+        fs::rename(file.with_extension("back"), file).unwrap();
+    });
+    until(|| complaints() == 0).await;
+    watching.abort();
+    let (waiting, owed) = (saved::load_notices(&files[1]).unwrap(), agency.take());
+    assert!(
+        owed.len() == 2
+            && owed.iter().all(|it| waiting.waiting().iter().any(|its| its.id == it.id))
+    );
+    relay.reload(20);
+    assert_eq!(relay.watcher.given.alerts[0], agency.relay.watcher.given.alerts[0]);
 }
 
 #[test]
