@@ -24,6 +24,7 @@ class Agency(ThreadingHTTPServer):
     def __init__(self) -> None:
         super().__init__(("127.0.0.1", free_port()), Desk)
         self.status = 204
+        self.refused_stage = ""
         self.taken: list[dict] = []
 
     def told(self) -> list[tuple[str, str | None]]:
@@ -39,9 +40,16 @@ class Desk(BaseHTTPRequestHandler):
         request = self.path, self.headers["Authorization"], self.headers["Content-Type"]
         is_known = request == ("/in/?from=basin", "Bearer secret", "application/json")
         status = self.server.status if is_known else 401
+        if notice["stage"] == self.server.refused_stage:
+            status = 400
+        if not self.headers["User-Agent"]:
+            status = 403
         if status in (200, 204):
             self.server.taken.append(notice)
         self.send_response(status)
+        # As a gateway may.
+        for number in range(150):
+            self.send_header("Set-Cookie", f"part{number}={'a' * 200}")
         if status == 200:
             # A body that never comes.
             self.send_header("Content-Length", "1")
@@ -124,10 +132,10 @@ def test_the_page_waits_for_the_all_clear_and_a_refused_notice_holds_back_no_oth
         small_basin(tmp_path) as basin,
         agency_of(basin) as agency,
     ):
-        agency.status = 400
+        agency.refused_stage = "Flood watch"
         basin.use_sensor(gauge.sensor())
         basin.up()
-        wait_for("the complaint", lambda: "One is lost" in warnings(basin))
+        wait_for("the complaint", lambda: "HTTP 400" in warnings(basin))
         agency.status = 200
         page = playwright.chromium.launch(executable_path=program("chromium")).new_page()
         page.goto(basin.url("/reaches/r01"))
@@ -137,4 +145,7 @@ def test_the_page_waits_for_the_all_clear_and_a_refused_notice_holds_back_no_oth
         expect(page.locator("#clear-r01")).to_contain_text("All clear since")
         expect(page.locator("#warning-r01")).to_be_hidden()
         wait_for("the all clear", lambda: agency.told() == [("alert", None)])
+        agency.refused_stage = ""
+        wait_for("the refused notice", lambda: agency.told()[1:] == [("alert", "Flood watch")])
+        assert [it["superseded"] for it in agency.taken] == [False, True]
         wait_for("its delivery", lambda: "notices" not in warnings(basin))

@@ -9,13 +9,14 @@ import { courseOf, higher, isCalm, isOnDatum } from "./course.js";
 import { savedBracketed, savedReading, savedTurns, saveReadings } from "./memory.js";
 import { followSettings } from "./page.js";
 import { verifierFor } from "./verify.js";
-import { duration, marks, metres, trend, zonedClock } from "./words.js";
+import { duration, marks, metres, reportedWay, span, trend, zonedClock } from "./words.js";
 
 export class Gauge {
   /** The newest reading that passed the check; an older one never replaces it. */
   latest = null;
-  /** The checked reading that the trend is measured from, and whether the relay calls the river steady. */
+  /** The checked readings that the trend is measured between, and whether the relay calls the river steady. */
   earlier = null;
+  later = null;
   isSteady = false;
   /** The relay's newest word for the stage that brackets prove, and its sentence on the reports. */
   bracketed = null;
@@ -108,7 +109,9 @@ export class Gauge {
     this.takeBracketed(bracketed);
     if (reports !== undefined) this.reports = reports;
     if (readings.length || bracketed) saveReadings(this.info, this.latest, this.turns, this.bracketed);
-    if (earlier === null || (await this.isGenuine(earlier))) [this.earlier, this.isSteady] = [earlier, is_steady];
+    if (earlier !== null && !(await this.isGenuine(earlier))) return;
+    const later = checked[0] ?? (earlier && (await this.isGenuine(latest)) ? latest : null);
+    [this.earlier, this.later, this.isSteady] = [earlier, later, is_steady];
   }
 
   /** Age goes by this device's clock: a server that replays old readings would lie about its own. */
@@ -130,18 +133,34 @@ export class Gauge {
     return higher(this.course.stage, this.info.stages.find((it) => it.level_mm === this.bracketed?.stage_mm));
   }
 
+  /** The relay's word, if it rests on a bracket and no checked reading is newer. */
+  get bracket() {
+    const { range_mm, time_ms } = this.bracketed ?? {};
+    return range_mm?.every?.(Number.isInteger) && !(this.latest?.time_ms > time_ms) ? this.bracketed : null;
+  }
+
+  get hasFreshBracket() {
+    return Math.abs(Date.now() - this.bracket?.time_ms) <= this.info.stale_after_ms;
+  }
+
+  /** When the last flood ended. A flood that only brackets prove is missing from the checked readings. */
+  get cleared_ms() {
+    const [{ rose, fell }, word] = [this.course, this.bracketed];
+    const knowsAsMuch = word?.cleared_ms > (rose?.time_ms ?? 0) && !(fell?.time_ms > word.time_ms);
+    return this.info.all_clear_after_ms || knowsAsMuch ? word?.cleared_ms : fell?.time_ms;
+  }
+
   get reportsText() {
     const isFresh = Math.abs(Date.now() - this.reports?.time_ms) <= this.info.stale_after_ms;
     return isFresh ? this.reports.text : "";
   }
 
   draw() {
-    const { state, stage } = this;
+    const { state, stage, cleared_ms } = this;
     const severity = state === "verified" ? stage?.severity : "";
     fill(this.card, { state, severity: severity ?? "" }, { ...this.texts(), reports: this.reportsText });
     this.banner.hidden = !stage;
     if (stage) fill(this.banner, { state, severity: stage.severity }, this.warningTexts());
-    const cleared_ms = this.info.all_clear_after_ms ? this.bracketed?.cleared_ms : this.course.fell?.time_ms;
     const isClear = state === "verified" && !stage && Date.now() - cleared_ms < this.info.all_clear_ms;
     this.allClear.hidden = !isClear;
     if (isClear) setText(this.allClear.lastElementChild, `All clear since ${zonedClock(cleared_ms)}`);
@@ -152,8 +171,23 @@ export class Gauge {
     return {
       title: `${marks(stage)} ${this.info.rehearsal ? `[${this.info.rehearsal}] ` : ""}${stage.name}`,
       advice: stage.instruction ?? "",
-      age: stage === this.course.stage ? this.checkedGrounds() : this.reportedGrounds(),
+      age: [stage === this.course.stage ? this.checkedGrounds() : this.reportedGrounds(), this.outlook()].join(" ").trim(),
     };
+  }
+
+  /** What will become of a warning that no fresh signed reading bears out. */
+  outlook() {
+    const { bracket, stage } = this;
+    if (this.info.closed) return "Measuring has ended here, so no all clear will come. The river may still be in flood.";
+    if (stage !== this.course.stage || this.state === "verified") return "";
+    if (!bracket || (bracket.stage_mm ?? -Infinity) >= stage.level_mm) {
+      return "This warning stands until a newer one lifts it.";
+    }
+    const lower = this.info.stages.find((it) => it.level_mm === bracket.stage_mm);
+    return (
+      `Newer reports put the river ${span(bracket.range_mm)}, so the server has ${lower ? `lowered the warning to ${lower.name}` : "given the all clear"}. ` +
+      "This device cannot check those reports, and keeps this warning until a signed reading lifts it."
+    );
   }
 
   reportedGrounds() {
@@ -162,7 +196,11 @@ export class Gauge {
       return `${this.checkedGrounds()} The all clear comes once the river has stayed low for ${duration(wait_ms)}.`;
     }
     const age = duration(Date.now() - this.bracketed.time_ms);
-    return `By the gauges' reports of ${age} ago, which the server has checked. ${this.reportsText}`;
+    const grounds = `By the gauges' reports of ${age} ago, which the server has checked.`;
+    if (!this.bracket) return `${grounds} ${this.reportsText}`;
+    const level = span(this.bracket.range_mm);
+    if (!this.hasFreshBracket) return `⚠ ${grounds} They put the river ${level}, and it may have changed.`;
+    return [grounds, this.reportsText || `They put the river ${level}.`, reportedWay(this)].join(" ");
   }
 
   checkedGrounds() {
@@ -172,7 +210,7 @@ export class Gauge {
     const when = isAgeKnown ? `${duration(age_ms)} ago` : "at an unknown time";
     return state === "verified"
       ? `${level}, measured ${when}. ${trend(this)}.`
-      : `⚠ Last checked reading: ${level}, ${when}. This warning stands until a newer one lifts it.`;
+      : `⚠ Last checked reading: ${level}, ${when}.`;
   }
 
   texts() {

@@ -47,9 +47,11 @@ impl Course {
         next_stage(place, held, reading).or(held.filter(|_| calm_ms < place.all_clear_after_ms()))
     }
 
-    /// The reading that gave the all clear, if that had to wait.
+    /// The reading that gave the all clear.
     pub fn cleared_by(&self, place: &Place) -> Option<Evidence> {
-        self.fell.filter(|_| self.calm_from.is_some() && self.stage(place).is_none())
+        let has_risen = |fell: &Evidence| self.rose.is_some_and(|it| it.time_ms < fell.time_ms);
+        self.fell
+            .filter(|it| (self.calm_from.is_some() || has_risen(it)) && self.stage(place).is_none())
     }
 
     /// Takes a reading that is newer than all before it. Returns whether the stage changed.

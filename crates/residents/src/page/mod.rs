@@ -102,9 +102,14 @@ struct Bracketed {
     time_ms: u64,
     /// The stage, if a bracket has had a part in it, or its all clear will wait.
     stage_mm: Option<i32>,
-    /// When an all clear that had to wait was given.
+    /// When the all clear was given.
     #[serde(skip_serializing_if = "Option::is_none")]
     cleared_ms: Option<u64>,
+    /// The bracket of that time, if no signed level takes its place.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    range_mm: Option<[i32; 2]>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    way: Option<Way>,
 }
 
 /// A reach's line in the plain table.
@@ -116,6 +121,8 @@ struct Row<'a> {
     trend: &'static str,
     /// Of the latest reading, however old.
     stage: Option<&'a Stage>,
+    /// A fresh bracket bears the stage out, and this is the river's way by it, or nothing.
+    bracket_trend: Option<&'static str>,
     /// The newest reading or report is on a datum that has no stages.
     cannot_warn: bool,
     reports: Option<Reports>,
@@ -188,10 +195,19 @@ impl Reach {
                 time_ms: it.time_ms,
                 stage_mm,
                 cleared_ms,
+                range_mm: it.if_borne_out().bracket_mm,
+                way: self.way_by_brackets(it),
             }),
             reports: Reports::of(&self.archive),
             stage_epochs,
         }
+    }
+
+    fn way_by_brackets(&self, latest: Evidence) -> Option<Way> {
+        latest
+            .signed_reading()
+            .is_none()
+            .then(|| trend::of_bracket(&self.archive, &self.place, latest))?
     }
 
     /// The feed may still be waiting for earlier epochs, but the page shows the latest at once.
@@ -225,7 +241,12 @@ impl Reach {
         let latest = latest.map(|it| it.reading);
         let newest = reports.as_ref().map(|_| running).or(latest.map(|it| it.epoch));
         let stage_epochs = self.place.stage_epochs(&self.archive);
+        let bracket = self
+            .course()
+            .latest
+            .filter(|it| it.signed_reading().is_none() && !self.is_stale(it.time_ms));
         Row {
+            bracket_trend: bracket.map(|it| self.way_by_brackets(it).map_or("", Way::word)),
             place: &self.place,
             latest,
             stale: latest.is_some_and(|latest| self.is_stale(latest.time_ms)),
