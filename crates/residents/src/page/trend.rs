@@ -271,6 +271,43 @@ mod tests {
     }
 
     #[test]
+    fn the_recorded_floods_are_never_given_the_wrong_way() {
+        for csv in [
+            include_str!("../../../basin/tests/floods/llano-2018.csv"),
+            include_str!("../../../basin/tests/floods/onion-creek-2013.csv"),
+            include_str!("../../../basin/tests/floods/guadalupe-comfort-2025.csv"),
+        ] {
+            let rows = csv.lines().skip(1).filter_map(|it| it.split_once(','));
+            let rows: Vec<(i64, i64)> =
+                rows.map(|(at, mm)| (at.parse().unwrap(), mm.parse().unwrap())).collect();
+            let river = |second| {
+                let next = rows.partition_point(|it| it.0 <= second);
+                let [(from, was_mm), (to, mm)] = [rows[next - 1], rows[next]];
+                was_mm + (mm - was_mm) * (second - from) / (to - from)
+            };
+            let ripples = rippling(0.0, 15.0, 37.0);
+            for second in (900..rows[rows.len() - 1].0).step_by(185) {
+                let moves_mm =
+                    [0, 300, 600].map(|age| river(second - age) - river(second - age - 300));
+                for (sign, truth) in [(1, Way::Rising), (-1, Way::Falling)] {
+                    let way =
+                        |level_mm: &dyn Fn(i64) -> i64| way_at(second, level_mm).map(|it| it.0);
+                    if moves_mm.iter().all(|it| sign * it >= 20)
+                        && sign * (river(second) - river(second - 60)) > 0
+                    {
+                        assert_eq!(way(&river), Some(truth), "{second}");
+                        assert_eq!(
+                            way(&|it| river(it) + ripples(it)),
+                            Some(truth),
+                            "{second}, rippling"
+                        );
+                    }
+                }
+            }
+        }
+    }
+
+    #[test]
     fn ripples_neither_turn_a_flood_nor_stir_a_still_river() {
         for second in (900..1000).step_by(5) {
             assert_eq!(way_at(second, |it| it / 3 + it % 35).unwrap().0, Way::Rising);
