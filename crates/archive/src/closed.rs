@@ -40,11 +40,22 @@ impl Archive {
             .is_some_and(|end| self.newest_page().is_some_and(|it| it.page.last_epoch + 1 >= end))
     }
 
+    /// Whether it need put no more questions about the present. For a while after the last page, a
+    /// witness still passes on those of the relays, which get that page later.
+    pub(crate) fn is_past_questions(&self) -> bool {
+        let now = self.schedule().epoch_at(self.present_ms());
+        self.is_final()
+            && self.closed_from().is_some_and(|end| now >= end + ReachPhase::LINGER_EPOCHS)
+    }
+
     /// What the witnesses would confirm for ever.
     pub(crate) fn confirmed_for_good(&self) -> Option<Confirmed> {
         let first_open = match self.phase() {
             ReachPhase::Open | ReachPhase::Closing | ReachPhase::AwaitingLastPage => return None,
-            ReachPhase::Closed => self.closed_from()?,
+            // The clock alone, which may be wrong, confirms nothing.
+            ReachPhase::Closed => {
+                self.closed_from().filter(|_| self.is_final() || self.holds_the_end())?
+            }
         };
         let roster = self.roster_at(Epoch::MAX)?;
         let time_ms = self.present_ms();

@@ -15,6 +15,8 @@ pub enum ReachPhase {
 }
 
 impl ReachPhase {
+    /// Nodes stay so long after the closing's date, for those that still lack an outcome or the last page.
+    pub const LINGER_EPOCHS: u64 = 24;
     /// After the closing's date, the nodes keep the key so long for the last page.
     pub const LAST_PAGE_MS: u64 = 86_400_000;
 

@@ -188,7 +188,7 @@ impl Archive {
         *lock(&self.rounds().questions) = Some(sender);
         let recheck = SLOWEST_RECHECK.min(Duration::from_millis(self.schedule().period_ms));
         let (mut questions, mut paid_until) = (Vec::<Question>::new(), Instant::now());
-        while !self.is_final() {
+        while !self.is_past_questions() {
             let is_confirmed = self.run_round(std::mem::take(&mut questions)).await;
             let (renew_at, newest) = (Instant::now() + RENEW_EVERY, self.newest(0..=Epoch::MAX));
             while timeout(recheck, queue.recv_many(&mut questions, 1)).await.is_err() {

@@ -49,6 +49,7 @@ fn a_desk_and_its_sites_work_beside_a_closed_reach() {
         sites.kill(leaver);
     }
     watch_and_back_up(sites);
+    restore_the_closed_reach_at_a_later_witness(sites);
     replace_the_authority(sites);
     commission_another_reach(sites);
 }
@@ -71,6 +72,7 @@ fn commission_and_close(sites @ Sites { rig, .. }: &Sites) {
     sites.next_reading("relay1", "r01");
     sites.next_reading("relay1", "r02");
     give(rig, CLOSE, "authority.key");
+    passes(rig, "backup witness w1/config.toml -o both.backup");
 }
 
 fn watch_and_back_up(sites @ Sites { rig, .. }: &Sites) {
@@ -104,6 +106,19 @@ fn watch_and_back_up(sites @ Sites { rig, .. }: &Sites) {
     assert_eq!(sites.get("relay2", last_page), sites.get("relay1", last_page));
     sites.get("relay2", "/healthz");
     assert!(!rig.read("relay2/log").contains("false proof"));
+}
+
+fn restore_the_closed_reach_at_a_later_witness(sites @ Sites { rig, .. }: &Sites) {
+    sites.kill("w7");
+    rig.ok("backup restore both.backup w7/config.toml");
+    sites.join(&["w7"]);
+    sites.get("w7", "/healthz");
+    assert_eq!(
+        rig.ok(&format!("export {} --reach r02", sites.address("w7"))),
+        rig.read("r02.jsonl")
+    );
+    passes(rig, "backup witness w7/config.toml -o restored.backup");
+    assert!(rig.ok("backup check restored.backup --keys desk").contains("is sound"));
 }
 
 fn replace_the_authority(sites @ Sites { rig, .. }: &Sites) {
@@ -151,6 +166,12 @@ fn a_basin_in_one_directory_is_changed_and_recovered_beside_a_closed_reach() {
     rig.ok("swap b --out w1 --in w6");
     rig.ok("swap b --out r01-s01 --in r01-s04");
     rig.ok("set b --tolerance-mm 600");
+    rig.write("grow.csv", "action,in\nswap,r01-s05\n");
+    rig.ok("swap b --list grow.csv");
+    rig.write("place.csv", "action,name,value\nset,position,51.51 -1.28\n");
+    rig.ok("swap b --list place.csv");
+    rig.ok("down b");
+    rig.ok("up b --detach");
     passes(&rig, "status b");
 
     rig.kill("w4");
@@ -161,6 +182,29 @@ fn a_basin_in_one_directory_is_changed_and_recovered_beside_a_closed_reach() {
     for name in ["w2", "w6", "w7", "relay1"] {
         let health = eventually(name, || rig.get_json(name, "/healthz"));
         assert_eq!(health["status"], json!("ok"));
+    }
+}
+
+#[test]
+fn nodes_that_missed_the_closing_and_lost_their_disks_get_the_history() {
+    let rig = Rig::signing(&format!("--reaches 2 --witnesses 5 --relays 1 {SETTINGS}"));
+    eventually("a reading of r02", || rig.get("r02-s03", "/v1/reaches/r02/latest"));
+    let absent = ["r02-s03", "w5"];
+    for name in absent {
+        rig.kill(name);
+        fs::remove_dir_all(rig.path(&format!("b/nodes/{name}/data"))).unwrap();
+    }
+    rig.write("close.csv", CLOSE);
+    rig.ok("swap b --list close.csv");
+    let rests = |name: &str| rig.read(&format!("b/nodes/{name}/log")).contains("reach has closed");
+    eventually("their rest", || FOUNDING_WITNESSES[..4].iter().all(|it| rests(it)).then_some(()));
+    rig.ok("up b --detach");
+    let export = |name| rig.said(&format!("export {} --reach r02", rig.process(name).http));
+    let whole = export("relay1");
+    for name in absent {
+        eventually("its rest", || rests(name).then_some(()));
+        eventually("its health", || rig.get(name, "/healthz"));
+        assert!(whole.contains("page") && export(name) == whole, "{name}");
     }
 }
 

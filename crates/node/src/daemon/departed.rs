@@ -11,7 +11,7 @@ use basin_protocol::roster::Rosters;
 use basin_protocol::{Identity, Role};
 use basin_reading::Epoch;
 use basin_reading::warning::Warning;
-use tracing::info;
+use tracing::{info, warn};
 
 use super::reaches::{Reaches, Serve};
 use super::{Hooks, Plan, Served, add_published_rosters};
@@ -41,14 +41,25 @@ impl Departed<'_> {
                 while let Some(served) = reaches.served.get(threads.len()).cloned() {
                     threads.push(match self.plan.role {
                         Role::Station => self.leave(&served).map(|()| None)?,
-                        Role::Witness => Some(scope.spawn(move || self.keep_trying(&served))),
+                        Role::Witness => {
+                            let work = move || self.keep_trying(&served);
+                            match thread::Builder::new().spawn_scoped(scope, work) {
+                                Ok(thread) => Some(thread),
+                                Err(why) => {
+                                    warn!("a reach waits for a thread: {why}");
+                                    break;
+                                }
+                            }
+                        }
                     });
                 }
                 if self.signals.must_stop() {
                     threads.iter().flatten().for_each(|it| it.thread().unpark());
                     return Ok(());
                 }
-                bell.wait(reaches.next_look());
+                bell.wait(
+                    reaches.next_look().or((threads.len() < reaches.served.len()).then_some(RETRY)),
+                );
                 reaches.try_again(serve);
             }
         })

@@ -15,9 +15,6 @@ use crate::view::View;
 use crate::voucher::Message::Want;
 use crate::wire::Message;
 
-/// Nodes stay so long after the date, for those that still lack an outcome or the last page.
-const LINGER_EPOCHS: u64 = 24;
-
 /// A node's way from the closing to its rest.
 #[derive(Default)]
 pub(super) struct Winding {
@@ -33,7 +30,7 @@ pub(super) struct Winding {
 /// Whether the key has nothing left to sign. It gives up on the last page after a day, since that may
 /// never have been signed.
 fn is_key_spent(view @ View { known, now, .. }: View, end: Epoch) -> bool {
-    let has_lingered = view.epoch() >= end + LINGER_EPOCHS;
+    let has_lingered = view.epoch() >= end + ReachPhase::LINGER_EPOCHS;
     match known.rosters.newest().phase(now.unix_ms, None) {
         ReachPhase::Open | ReachPhase::Closing => false,
         ReachPhase::AwaitingLastPage => has_lingered && is_all_signed(view, end),
@@ -55,7 +52,7 @@ impl Winding {
         if before.is_some() && owed < before && roster.witness_seat(&known.me).is_some() {
             self.fetching_since_ms = Some(view.up_ms());
         }
-        let patience_ms = LINGER_EPOCHS * roster.schedule.period_ms;
+        let patience_ms = ReachPhase::LINGER_EPOCHS * roster.schedule.period_ms;
         (owed.is_none() && is_all_signed(view, end))
             || self.fetching_since_ms.is_some_and(|it| it + patience_ms <= view.up_ms())
     }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use basin_archive::dates::timestamp;
 use basin_archive::{Archive, Keyed, Status, now_ms};
 use basin_protocol::roster::Change;
-use basin_reading::{Page, ReachId, Roster, Schedule};
+use basin_reading::{Nonce, Page, ReachId, Roster, Schedule};
 use basin_server::{Limits, Server, listen};
 use serde_json::Value;
 
-use crate::present::generation_at;
+use crate::present::{answers_at, generation_at};
 use crate::rig::{Group, Node, Rig, client, eventually};
 
 #[tokio::test]
@@ -22,6 +22,17 @@ async fn o16_the_last_page_does_not_bring_the_closing_roster_before_its_date() {
     rig.witnesses[0].hold(&rig.group.history(rig.first_epoch..end, &[]));
     assert_eq!(generation_at(&rig.witnesses[0].member.http).await, Some(1));
     assert!(rig.group.now() >= end);
+}
+
+#[tokio::test]
+async fn o16_a_witness_that_has_the_last_page_still_answers_a_relay_that_lacks_it() {
+    let mut rig = Rig::of(Group::unhurried(), Page::EPOCHS - 1, 5);
+    let end = rig.first_epoch + Page::EPOCHS;
+    rig.amend(end, Change::Close);
+    rig.witnesses[0].hold(&rig.group.history(rig.first_epoch..end, &[]));
+    rig.start(0..1);
+    let _others = rig.hear_the_others(0);
+    assert!(answers_at(&rig.witnesses[0].member.http, Nonce([7; 32])).await.len() >= 4);
 }
 
 #[tokio::test]

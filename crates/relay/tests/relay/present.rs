@@ -55,7 +55,7 @@ pub async fn generation_at(server: &str) -> Option<u64> {
     (answer.status != 503).then(|| answer.json::<RosterJson>().unwrap().generation)
 }
 
-async fn answers_at(server: &str, nonce: Nonce) -> Vec<SignedPresent> {
+pub async fn answers_at(server: &str, nonce: Nonce) -> Vec<SignedPresent> {
     let path = format!("/v1/reaches/r07/present?nonce={nonce}");
     let answers: Vec<PresentJson> = client().get_json(server, &path).await.unwrap();
     let answers = Vec::from_iter(answers.into_iter().map(SignedPresent::from));
