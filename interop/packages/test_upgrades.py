@@ -3,12 +3,15 @@
 import os
 import re
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
 import pytest
+from basincheck.rig import sandbox
+from basincheck.rig.basin import Plan, RigError
 
-from support.basin import small_basin
+from support.basin import SmallBasin, small_basin
 from support.system import BASIN, get_json, status_of, wait_for
 
 
@@ -106,3 +109,62 @@ def test_a_change_of_wire_format_costs_three_epochs_at_most(tmp_path, programs):
             url = basin.url("/healthz", name)
             wait_for(f"{name} to catch up", lambda url=url: status_of(url) == 200)
             assert runs(basin, name, new)
+
+
+@pytest.mark.skipif("FORMAT_12" not in os.environ, reason="name that release's program in FORMAT_12")
+def test_a_basin_of_wire_format_12_upgrades_beside_a_closed_reach(tmp_path, monkeypatch):
+    old, new = (tmp_path / f"wire-{version}/basin" for version in (12, 13))
+    old.parent.mkdir()
+    shutil.copy(os.environ["FORMAT_12"], old)
+    monkeypatch.setenv("BASIN_PROGRAMS", str(tmp_path))
+    small = {"reaches": 2, "stations": 3, "witnesses": 5, "relays": 1, "period_ms": 1000}
+    with (
+        sandbox.port_block() as port,
+        SmallBasin(tmp_path / "basin", Plan(**small, base_port=port), old.parent) as basin,
+    ):
+        basin.command("init", *basin.plan.init_options())
+        basin.up()
+        (sheet := tmp_path / "close.csv").write_text("action,reach,value\nclose,r02,for-good\n")
+        basin.command("swap", f"--list={sheet}")
+        for leaver, newcomer in ("w1", "w6"), ("w2", "w7"):
+            basin.command("swap", f"--out={leaver}", f"--in={newcomer}")
+            basin.kill(leaver)
+        basin.reread_cluster()
+
+        def history(server):
+            export = BASIN, "export", basin.url("", server), "--reach=r02"
+            return subprocess.run(export, capture_output=True).stdout
+
+        def says(name, words):
+            return any(words in it for it in get_json(basin.url("/healthz", name))["warnings"])
+
+        whole, seated = history("relay1"), ["w3", "w4", "w5"]
+        assert b'"page"' in whole
+        new.parent.mkdir()
+        shutil.copy(BASIN, new)
+        for name in seated:
+            wait_for("its refusal", lambda name=name: says(name, "r02 is closed"))
+        with pytest.raises(RigError, match="to speak that version"):
+            basin.command("set", "--wire-version=13", "--timeout-s=8")
+
+        configs = {name: basin.config_file(name).read_text() for name in seated}
+        for name, text in configs.items():
+            basin.config_file(name).write_text(text.replace(', "../../charters/r02.toml"', ""))
+            ask = [old, "may-restart", basin.directory, name]
+            wait_for("its turn", lambda ask=ask: subprocess.run(ask).returncode == 0)
+            basin.kill(name)
+            start(basin, name, old)
+            wait_for("its health", lambda it=name: status_of(basin.url("/healthz", it)) == 200)
+        first = basin.next_outcome()["epoch"]
+        basin.command("set", "--wire-version=13")
+        names = [*seated, "w6", "w7", "relay1", *basin.plan.station_names("r01")]
+        wait_for("the new program", lambda: all(runs(basin, name, new) for name in names))
+        wait_for("a reading", lambda: basin.next_outcome()["status"] == "signed")
+        lost_since(basin, "r01", first)
+
+        for name, text in configs.items():
+            basin.config_file(name).write_text(text)
+            os.kill(basin.pid(name), signal.SIGHUP)
+        for name in *seated, "relay1":
+            wait_for(f"the history at {name}", lambda name=name: history(name) == whole)
+            wait_for("its health", lambda it=name: status_of(basin.url("/healthz", it)) == 200)
