@@ -111,7 +111,7 @@ def test_a_change_of_wire_format_costs_three_epochs_at_most(tmp_path, programs):
             assert runs(basin, name, new)
 
 
-@pytest.mark.skipif("FORMAT_12" not in os.environ, reason="name that release's program in FORMAT_12")
+@pytest.mark.skipif("FORMAT_12" not in os.environ, reason="name its program in FORMAT_12")
 def test_a_basin_of_wire_format_12_upgrades_beside_a_closed_reach(tmp_path, monkeypatch):
     old, new = (tmp_path / f"wire-{version}/basin" for version in (12, 13))
     old.parent.mkdir()
