@@ -4,10 +4,10 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use basin_adversary::sim::{Link, Loss, NodeId, Plan, Role, World};
-use basin_protocol::consensus::Settled;
+use basin_adversary::sim::{Disk, Link, Loss, NodeId, Plan, Role, World};
+use basin_protocol::consensus::{LOCK_PREFIX, Settled};
 use basin_protocol::history::{self, Outcomes};
-use basin_protocol::machine::Ledger;
+use basin_protocol::machine::{Label, Ledger};
 use basin_protocol::signing::Topic;
 use basin_protocol::statement::load;
 use basin_protocol::verdict::Verdict;
@@ -57,6 +57,38 @@ fn c6_every_epoch_has_its_outcome_thirty_seconds_after_a_long_lack_of_signers() 
     assert!(world.level_mm(permitted).is_some());
     for epoch in outage.end + 2..world.run_epochs(2).end {
         assert!(world.latency_ms(epoch).is_some_and(|ms| ms < world.plan.period_ms), "{epoch}");
+    }
+}
+
+/// The daemon keeps copies of a witness's mark and locks, but not of its permits, beside its identity.
+#[test]
+fn c6_witnesses_that_keep_only_their_locks_sign_nothing_ahead_of_an_unsigned_permit() {
+    for emptied in [3, 4] {
+        let mut world = World::signing(Plan::of(5, 5));
+        let (stations, witnesses) = (world.ids(Role::Station), world.founding_witnesses());
+        let epoch = world.run_epochs(2).end + 1;
+        let tick_ms = world.charter.schedule.tick_ms(epoch);
+        world.run_to_ms(tick_ms - 500);
+        witnesses[emptied..4].iter().for_each(|id| world.crash(*id));
+        world.cut(&witnesses, &stations);
+        world.run_to_ms(tick_ms + 1500);
+        stations.iter().for_each(|id| world.crash(*id));
+        world.heal_network();
+        world.run_epochs(3);
+        assert_eq!(unsigned_permits(&world, witnesses[4]).len(), 1);
+        // A crash may bring erased locks back, which the daemon's copies would not.
+        let held = Vec::from_iter(witnesses.iter().map(|id| world.node(*id).disk.values.clone()));
+        witnesses.iter().for_each(|id| world.crash(*id));
+        for (&id, values) in witnesses[..emptied].iter().zip(held) {
+            let mut disk = Disk::default();
+            disk.values = values;
+            disk.values.retain(|Label(it), _| it == Label::MARK || it.starts_with(LOCK_PREFIX));
+            world.restart_on(id, disk);
+        }
+        stations.iter().chain(&witnesses[emptied..4]).for_each(|id| world.start(*id));
+        let last = world.run_epochs(15).end - 1;
+        assert!(world.level_mm(last).is_some(), "the reach has stopped");
+        assert!(world.level_mm(epoch).is_some(), "later epochs are signed ahead of the permit");
     }
 }
 

@@ -26,6 +26,12 @@ pub trait Line {
     /// Whether the witness has saved an outcome for every one of them.
     fn is_closed(&self, span: Span) -> bool;
 
+    /// C5: whether its lock on these slots may go. The driver keeps a second copy of locks alone, so a lock must
+    /// stay for as long as only the witnesses may know its value.
+    fn needs_no_lock(&self, span: Span) -> bool {
+        self.is_closed(span)
+    }
+
     /// The slots that wait for a round with a leader. Each span has one roster.
     fn open(&self) -> Vec<Span>;
 
