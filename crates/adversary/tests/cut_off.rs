@@ -94,6 +94,32 @@ fn a_report_of_each_minute_and_each_crest_outlast_an_outage_with_power_cuts() {
 }
 
 #[test]
+fn a_glitch_of_the_clock_in_an_outage_loses_no_crest_before_or_after_it() {
+    for offset_ms in [15_000, 100_000, 3_600_000, 365 * 86_400_000, -100_000, -3_600_000] {
+        let mut world = World::signing(Plan::of(6, 5));
+        let signed = watch(&mut world);
+        cut_off(&mut world);
+        let flow = |world: &mut World, level_mm: i32, epochs: u64| {
+            world.set_gauge(STATION, move |_| Some(level_mm));
+            world.run_epochs(epochs);
+        };
+        flow(&mut world, 1000, 3 * MINUTE_EPOCHS);
+        flow(&mut world, 5000, 1);
+        flow(&mut world, 1000, 16);
+        world.set_clock(STATION, offset_ms);
+        flow(&mut world, 1000, 8);
+        world.set_clock(STATION, 0);
+        flow(&mut world, 1000, 5);
+        flow(&mut world, 7000, 1);
+        flow(&mut world, 1000, MINUTE_EPOCHS);
+        reconnect(&mut world);
+        world.run_epochs(30);
+        let has = |crest_mm| signed.borrow().late.values().any(|it| *it == crest_mm);
+        assert_eq!([5000, 7000].map(has), [true; 2], "with a glitch of {offset_ms} ms");
+    }
+}
+
+#[test]
 fn it_forgets_nothing_until_a_quorum_of_witnesses_have_saved_it() {
     let mut world = restless_world();
     let (signed, witnesses) = (watch(&mut world), world.founding_witnesses());

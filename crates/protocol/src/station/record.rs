@@ -80,7 +80,8 @@ impl Record {
     /// Takes the open epoch's sample. In an outage it is saved at once, and otherwise it costs no write.
     pub fn note(&mut self, view: View, entry: Entry) -> Vec<Action> {
         let hour = hour_of(view.known.rosters.schedule(), entry.epoch);
-        let mut saves = Vec::from_iter(self.retain(hour, |it| it.epoch != entry.epoch));
+        let stays = |it: &Entry| it.epoch != entry.epoch || !entry.is_signed();
+        let mut saves = Vec::from_iter(self.retain(hour, stays));
         self.pending = Some(entry);
         if !entry.is_signed() && view.ledger.outcome(entry.epoch.saturating_sub(1)).is_none() {
             saves.extend(self.keep_unless_signed(view));
@@ -91,9 +92,12 @@ impl Record {
     /// Due as each epoch begins. Without a reading, the station cannot know that its report has arrived.
     pub fn keep_unless_signed(&mut self, view: View) -> Vec<Action> {
         let schedule = view.known.rosters.schedule();
-        let newest = self.hours.values().flatten().next_back().map(|it| it.epoch);
-        let is_needed =
-            |it: &Entry| view.ledger.signed_mm(it.epoch).is_none() && newest < Some(it.epoch);
+        // A clock that was ahead may have left later entries. Only a signed one shows that its epoch has come.
+        let is_needed = |it: &Entry| {
+            let mut later = self.hours.range(hour_of(schedule, it.epoch)..).flat_map(|(_, it)| it);
+            view.ledger.signed_mm(it.epoch).is_none()
+                && !later.any(|held| held.is_signed() && held.epoch >= it.epoch)
+        };
         let Some(entry) = self.pending.take().filter(is_needed) else { return Vec::new() };
         let minute = |it: &Entry| LateReports::minute_of(schedule, it.epoch);
         if self.delivered.is_some_and(|(at, mm)| at == minute(&entry) && mm >= entry.stage_mm) {
@@ -101,15 +105,15 @@ impl Record {
         }
         let hour = hour_of(schedule, entry.epoch);
         let entries = self.hours.entry(hour).or_default();
-        let earlier =
-            Vec::from_iter(entries.iter().rev().take_while(|it| minute(it) == minute(&entry)));
-        if earlier.iter().any(|it| it.stage_mm >= entry.stage_mm) {
+        let same_minute = Vec::from_iter(entries.iter().filter(|it| minute(it) == minute(&entry)));
+        let highest = same_minute.iter().max_by_key(|it| it.stage_mm).map(|it| **it);
+        if highest.is_some_and(|it| it.stage_mm >= entry.stage_mm) {
             return Vec::new();
         }
-        if earlier.len() >= LateReports::MAX_PER_MINUTE {
-            entries.pop();
-        }
-        entries.push(entry);
+        let is_full = same_minute.len() >= LateReports::MAX_PER_MINUTE
+            && same_minute.iter().all(|it| it.epoch != entry.epoch);
+        entries.retain(|it| it.epoch != entry.epoch && !(is_full && Some(*it) == highest));
+        entries.insert(entries.partition_point(|it| it.epoch < entry.epoch), entry);
         let oldest = self.hours.keys().next().copied().filter(|_| self.hours.len() > KEPT_HOURS);
         let erasure = oldest.and_then(|it| self.retain(it, |_| false));
         [self.save(hour)].into_iter().chain(erasure).collect()
