@@ -1,6 +1,6 @@
 //! While too few stations are up, epochs are owed the mark `missed`, though nobody tells the time (T2).
 
-use basin_adversary::sim::{NodeId, Plan, Role, World};
+use basin_adversary::sim::{Fate, NodeId, Plan, Role, World};
 use basin_reading::{Epoch, Outcome};
 
 use crate::fast_witnesses::say_the_time;
@@ -28,6 +28,41 @@ fn t2_witnesses_that_were_paused_as_the_stations_went_dark_mark_the_epochs() {
         witnesses.iter().for_each(|id| world.resume(*id));
         assert_epochs_are_marked(&mut world);
     }
+}
+
+/// All that four of seven stations send is so late, for so many epochs. Returns those stations.
+fn queue_the_uplinks(world: &mut World, delay_ms: u64, epochs: u64) -> [NodeId; 4] {
+    let slow = [0, 1, 2, 3];
+    world.run_epochs(2);
+    world.intercept(move |it| match slow.contains(&it.from) {
+        true => Fate::DelayMs(delay_ms),
+        false => Fate::Pass,
+    });
+    world.run_epochs(epochs);
+    slow
+}
+
+#[test]
+fn t2_stations_whose_last_positions_have_waited_in_a_queue_leave_no_epoch_unknown() {
+    for (delay_ms, epochs) in [(5500, 4), (7000, 4), (20_000, 8), (7000, 150)] {
+        let mut world = World::signing(Plan::of(7, 5));
+        let slow = queue_the_uplinks(&mut world, delay_ms, epochs);
+        assert_epochs_are_marked(&mut world);
+        slow.into_iter().for_each(|id| world.crash(id));
+        world.run_epochs(6);
+        assert_epochs_are_marked(&mut world);
+    }
+}
+
+#[test]
+fn t2_nor_do_they_if_the_witnesses_have_had_only_such_positions_since_a_restart() {
+    let mut world = World::signing(Plan::of(7, 5));
+    let slow = queue_the_uplinks(&mut world, 7000, 4);
+    world.ids(Role::Witness).into_iter().for_each(|id| world.restart(id));
+    world.run_epochs(6);
+    slow.into_iter().for_each(|id| world.crash(id));
+    world.run_epochs(3);
+    assert_epochs_are_marked(&mut world);
 }
 
 /// The liars say that no time has passed. One more station has lost its clock, and then its power.

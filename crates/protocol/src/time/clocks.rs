@@ -11,7 +11,9 @@
 //!
 //! **Why it is not held back.** A claim that has waited in a queue is behind, and may be a station's
 //! last. So it takes two claims, made apart, to withdraw a time. One that comes just after a later one
-//! has been overtaken, and is ignored.
+//! has been overtaken, and is ignored. But a queue can last, and then looks just like a clock that has been
+//! set back. So a witness asks a station whose claims fall behind, and keeps that station's *best* time
+//! until the answer refutes it. An answer is made after its question, so no delay makes it too early.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -35,11 +37,18 @@ impl Statement for Vouched {
 /// The time that a peer gave, and this node's monotonic time when that came.
 type Claim = Now;
 
+/// A claim may be behind the best by one part in so many of a period, before the witness asks.
+const SLACK_PARTS: u64 = 10;
+
 #[derive(Default)]
 struct Claims {
     clock: Option<Claim>,
     /// The last that came well before `clock`.
     earlier_clock: Option<Claim>,
+    /// T2: the latest time that its clock has shown and no answer has refuted, less the slack.
+    best: Option<Claim>,
+    /// When it was last asked about that, by the monotonic clock.
+    asked_ms: Option<u64>,
     /// T2: its last position said that its clock has jumped.
     has_jumped: bool,
     /// Only a witness's counts.
@@ -65,6 +74,11 @@ impl Claims {
     /// What the peer's clock shows by now.
     fn shown_ms(&self, now: Now) -> Option<u64> {
         [self.clock, self.earlier_clock].into_iter().flatten().map(|it| carried(it, now)).max()
+    }
+
+    /// T2: the same, though its last claims may have waited in a queue.
+    fn reached_ms(&self, now: Now) -> Option<u64> {
+        Some(self.shown_ms(now)?.max(self.best.map_or(0, |it| carried(it, now))))
     }
 }
 
@@ -103,6 +117,8 @@ impl Clocks {
             && !has_jumped
         {
             (peer.clock, peer.earlier_clock) = (None, None);
+            // Nor does the saved time stand in for it.
+            peer.best = Some(Claim { unix_ms: 0, monotonic_ms: u64::MAX });
         }
     }
 
@@ -117,6 +133,33 @@ impl Clocks {
             }
             peer.earlier_clock = peer.clock.filter(is_apart).or(peer.earlier_clock);
             peer.clock = Some(Claim { unix_ms, ..now });
+            // The first claim after a start may have waited too.
+            let slack_ms = self.period_ms / SLACK_PARTS;
+            let saved_ms = || self.remembered.time_ms(now).saturating_sub(slack_ms);
+            let best_ms = peer.best.map_or_else(saved_ms, |it| carried(it, now));
+            peer.best =
+                Some(Claim { unix_ms: best_ms.max(unix_ms.saturating_sub(slack_ms)), ..now });
+        }
+    }
+
+    /// T2: whether to ask this station now what its clock shows, because its last claim is behind its best.
+    pub fn must_check(&mut self, now: Now, station: &NodeKey) -> bool {
+        let Some(peer) = self.peers.get_mut(station) else { return false };
+        let [last_ms, best_ms] = [peer.clock, peer.best].map(|it| Some(carried(it?, now)));
+        let is_due = last_ms < best_ms
+            && peer.asked_ms.is_none_or(|ms| ms + self.period_ms / 2 <= now.monotonic_ms);
+        if is_due {
+            peer.asked_ms = Some(now.monotonic_ms);
+        }
+        is_due
+    }
+
+    /// T2: the station's clock showed this at some moment after the witness asked, at this monotonic time.
+    pub fn on_checked(&mut self, now: Now, station: &NodeKey, asked_ms: u64, unix_ms: u64) {
+        if let Some(best) = self.peers.get_mut(station).and_then(|it| it.best.as_mut()) {
+            let at_most_ms = carried(Claim { unix_ms, monotonic_ms: asked_ms }, now);
+            let at_most_ms = at_most_ms.saturating_sub(self.period_ms / SLACK_PARTS);
+            *best = Claim { unix_ms: carried(*best, now).min(at_most_ms), ..now };
         }
     }
 
@@ -289,7 +332,7 @@ impl Clocks {
         let vouched = self.of(&roster.witnesses).filter_map(|it| Some(carried(it?.vouched?, now)));
         let hearsay_ms = reached_by(roster.witness_quorum().one_honest(), vouched)
             .max(self.remembered.time_ms(now));
-        let shown = move |it: Option<&Claims>| it?.shown_ms(now);
+        let shown = move |it: Option<&Claims>| it?.reached_ms(now);
         let has_jumped = self.own.has_jumped(now);
         let counts =
             move |it: &Option<&Claims>| !(has_jumped && it.is_some_and(|it| it.has_jumped));
