@@ -22,7 +22,7 @@ use tracing::{debug, info, warn};
 
 use self::cpu::{Cpu, Load};
 use self::delays::{Delayed, Results};
-use self::order::{Claim, Service};
+use self::order::{Claim, Flood, Service};
 pub use self::seat::{Delays, Seat};
 use crate::mail::Ringer;
 use crate::pool::{Id, Scheduler};
@@ -67,7 +67,7 @@ struct State {
 
 struct Entry {
     id: Id,
-    is_in_flood: bool,
+    flood: Option<Flood>,
     /// In a row, of those in which it was served.
     late_epochs: u32,
     is_parked: bool,
@@ -110,11 +110,11 @@ impl Parking {
         let pause = if state.cpu.has_just_fallen_behind() { step / 3 } else { step };
         self.review_at_ms.store(now_ms + pause.as_millis() as u64, Relaxed);
 
-        let claim = |(reach, entry): (&ReachId, &Entry)| match entry.is_in_flood {
-            true => (Claim::Flood, *reach),
-            false if self.feeding_dams.contains(reach) => (Claim::Dam, *reach),
-            false if entry.late_epochs >= STUCK_EPOCHS => (Claim::Stuck(entry.late_epochs), *reach),
-            false => (Claim::None, *reach),
+        let claim = |(reach, entry): (&ReachId, &Entry)| match entry.flood {
+            Some(flood) => (flood.claim(self.feeding_dams.contains(reach), now), *reach),
+            None if self.feeding_dams.contains(reach) => (Claim::Dam, *reach),
+            None if entry.late_epochs >= STUCK_EPOCHS => (Claim::Stuck(entry.late_epochs), *reach),
+            None => (Claim::None, *reach),
         };
         let mut reaches = Vec::from_iter(state.reaches.iter().map(claim));
         let measured = [state.cpu.places().zip(Some(Means::Cpu)), state.delayed.places()];

@@ -4,6 +4,8 @@
 //! So they need no message to agree: a reach is signed if a quorum has room for it, and a slow or lying
 //! witness takes nothing from the others. The turns go by the clock, and nest in the same way.
 
+use std::time::{Duration, Instant};
+
 use basin_reading::{Epoch, ReachId};
 
 /// A parked reach's turn comes once in so many epochs, if the witness has room for every turn.
@@ -16,12 +18,45 @@ const LEAST_FOR_TURNS: f64 = 0.05;
 /// The better claim is the lesser.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Claim {
+    /// It is in flood, and feeds a dam.
+    FloodAtDam,
+    /// Its flood has not had its first turn, so nobody may have been warned of it.
+    NewFlood,
     Flood,
     Dam,
     None,
     /// It has been served and has not signed, so its place would do another more good. It has been late for
     /// so many epochs, and one that only an overload made late has fewer than those that brought the overload about.
     Stuck(u32),
+}
+
+/// A flood is new until it has had a turn's readings. Those are the same at all witnesses that serve it, so they
+/// take the floods that come together in the same order.
+#[derive(Clone, Copy)]
+pub struct Flood {
+    new_until: Instant,
+    readings: u64,
+}
+
+impl Flood {
+    /// A witness that has just started cannot tell how old a flood is, and would serve other reaches than its
+    /// peers do. A flood that gets no readings is new for two cycles.
+    pub fn first_seen(now: Instant, started: Instant, period: Duration) -> Self {
+        let cycle = period * CYCLE_EPOCHS as u32;
+        Self { new_until: if now < started + cycle { now } else { now + 2 * cycle }, readings: 0 }
+    }
+
+    pub fn on_reading(&mut self) {
+        self.readings += 1;
+    }
+
+    pub fn claim(self, feeds_a_dam: bool, now: Instant) -> Claim {
+        match feeds_a_dam {
+            true => Claim::FloodAtDam,
+            false if self.readings < TURN_EPOCHS && now < self.new_until => Claim::NewFlood,
+            false => Claim::Flood,
+        }
+    }
 }
 
 /// How much of the time a witness serves a reach.

@@ -1,14 +1,14 @@
 //! One reach's part in a witness's parking: what it measures, and when it parks and wakes.
 
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use basin_archive::Archive;
 use basin_protocol::machine::Outlook;
 use basin_reading::warning::Means;
 use basin_reading::{Epoch, ReachId, Schedule};
 
-use super::order::Service;
+use super::order::{Flood, Service};
 use super::{Entry, Parking, Ruling, STUCK_EPOCHS, Sample};
 use crate::lock;
 use crate::mail::Ringer;
@@ -37,7 +37,7 @@ pub struct Seat {
     ringer: Ringer,
     ruling: Arc<Mutex<Ruling>>,
     /// As the witness was last told.
-    is_in_flood: bool,
+    flood: Option<Flood>,
     /// Why, and from which epoch on.
     parked: Option<(Means, Epoch)>,
     parked_epochs: u64,
@@ -56,7 +56,7 @@ impl Seat {
         let (reach, schedule) = (archive.reach(), archive.schedule());
         let (parking, ringer) = (Arc::clone(parking), ringer.clone());
         let ruling = Arc::new(Mutex::new((Service::Always, Means::Places)));
-        let (is_in_flood, parked, parked_epochs, has_woken, late_epochs) = Default::default();
+        let (flood, parked, parked_epochs, has_woken, late_epochs) = Default::default();
         Self {
             parking,
             reach,
@@ -64,7 +64,7 @@ impl Seat {
             id,
             ringer,
             ruling,
-            is_in_flood,
+            flood,
             parked,
             parked_epochs,
             has_woken,
@@ -85,7 +85,8 @@ impl Seat {
 
     /// Once an epoch. A reach that has no key yet never calls this, and so is never parked.
     pub fn report(&mut self, outlook: Outlook, is_dark: bool, delays: Delays, delta: Duration) {
-        let (is_parked, is_in_flood) = (self.parked.is_some(), outlook.is_in_flood);
+        self.note_flood(outlook.is_in_flood);
+        let is_parked = self.parked.is_some();
         let is_on_time = outlook.is_on_time.filter(|_| !is_parked);
         // The epoch before a waking was parked.
         let has_woken = std::mem::replace(&mut self.has_woken, is_on_time.is_none());
@@ -97,10 +98,10 @@ impl Seat {
         };
         let (id, late_epochs) = (self.id, self.late_epochs);
         let (ruling, ringer) = (Arc::clone(&self.ruling), self.ringer.clone());
-        self.is_in_flood = is_in_flood;
+        self.flood.iter_mut().filter(|_| is_on_time == Some(true)).for_each(Flood::on_reading);
         let mut state = lock(&self.parking.state);
         (state.period, state.delta) = (Duration::from_millis(self.schedule.period_ms), delta);
-        let entry = Entry { id, is_in_flood, late_epochs, is_parked, ruling, ringer };
+        let entry = Entry { id, flood: self.flood, late_epochs, is_parked, ruling, ringer };
         state.reaches.insert(self.reach, entry);
         if !is_parked {
             // A stuck reach, or a dark one, would be late at any load.
@@ -111,10 +112,14 @@ impl Seat {
 
     /// A parked reach seldom reports, and news of a flood must not wait for that.
     pub fn note_flood(&mut self, is_in_flood: bool) {
-        if std::mem::replace(&mut self.is_in_flood, is_in_flood) != is_in_flood
-            && let Some(entry) = lock(&self.parking.state).reaches.get_mut(&self.reach)
-        {
-            entry.is_in_flood = is_in_flood;
+        if self.flood.is_some() != is_in_flood {
+            let period = Duration::from_millis(self.schedule.period_ms);
+            self.flood = is_in_flood
+                .then(|| Flood::first_seen(Instant::now(), self.parking.started, period));
+            lock(&self.parking.state)
+                .reaches
+                .entry(self.reach)
+                .and_modify(|it| it.flood = self.flood);
         }
     }
 

@@ -1,13 +1,14 @@
 //! The order and the places, without a clock.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use basin_reading::warning::Means;
 use basin_reading::{Epoch, ReachId};
 
 use super::cpu::{Cpu, Load};
 use super::delays::{Delayed, Results};
-use super::order::{Claim, Service, assign};
+use super::order::{Claim, Flood, Service, assign};
 
 /// Every fourth reach is in flood if `floods`, and every tenth of the others feeds a dam if `dams`.
 fn basin(reaches: u16, floods: bool, dams: bool) -> Vec<(Claim, ReachId)> {
@@ -32,6 +33,39 @@ fn l3_floods_come_first_and_then_the_reaches_that_feed_dams() {
     let count = |claim| reaches[..always].iter().filter(|it| it.0 == claim).count();
     assert_eq!([Claim::Flood, Claim::Dam, Claim::None].map(count), [50, 10, 0]);
     assert_eq!(assign(200.0, &mut reaches), (200, Service::Always));
+}
+
+const PERIOD: Duration = Duration::from_secs(5);
+
+/// Twenty rivers rise at once, and only a reach that all witnesses serve is signed. The eighth feeds a dam.
+#[test]
+fn l3_in_a_wide_flood_the_dam_is_always_served_and_each_new_flood_soon_has_a_turn() {
+    let started = Instant::now();
+    let risen = started + 100 * PERIOD;
+    let (mut floods, mut readings) = ([Flood::first_seen(risen, started, PERIOD); 20], [0; 20]);
+    for epoch in 0..100 {
+        let claim = |(it, number): (&Flood, _)| {
+            (it.claim(number == 8, risen + epoch * PERIOD), ReachId(number))
+        };
+        let claims = Vec::from_iter(floods.iter().zip(0..).map(claim));
+        let [narrow, wide] = [8.0, 11.0].map(|it| served(it, claims.clone(), epoch.into()));
+        for ReachId(number) in narrow.intersection(&wide) {
+            floods[usize::from(*number)].on_reading();
+            readings[usize::from(*number)] += 1;
+        }
+        assert_eq!(readings[8], epoch + 1);
+        assert!(epoch < 12 || readings.iter().all(|it| *it >= 3), "{readings:?}");
+    }
+}
+
+#[test]
+fn l3_a_flood_is_not_new_for_ever_nor_to_a_witness_that_has_just_started() {
+    let started = Instant::now();
+    let claims = [(1, 1), (30, 73), (30, 74)].map(|(seen, asked)| {
+        Flood::first_seen(started + seen * PERIOD, started, PERIOD)
+            .claim(false, started + asked * PERIOD)
+    });
+    assert_eq!(claims, [Claim::Flood, Claim::NewFlood, Claim::Flood]);
 }
 
 #[test]
