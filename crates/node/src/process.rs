@@ -3,6 +3,7 @@
 mod limits;
 mod logging;
 mod original;
+mod stop_log;
 
 use std::fs::{self, DirBuilder, File};
 use std::io;
@@ -24,6 +25,7 @@ pub(crate) use self::limits::allowed_cores;
 pub use self::limits::control_groups;
 pub use self::logging::{flush_log, note, start_logging};
 pub(crate) use self::original::exit_if_a_copy;
+pub use self::stop_log::StopLog;
 use crate::files;
 use crate::mail::Bell;
 
@@ -44,16 +46,18 @@ pub struct Signals {
     pub reload: Arc<AtomicBool>,
     /// Dropping it tells [`limit_the_stop`] that the node has stopped.
     _running: Sender<()>,
+    _stop_log: StopLog,
 }
 
 impl Signals {
     pub fn catch(bell: &Bell) -> io::Result<Self> {
+        let _stop_log = StopLog::start()?;
         let (stop, reload) = (Arc::default(), Arc::default());
         for (signal, flag) in [(SIGTERM, &stop), (SIGINT, &stop), (SIGHUP, &reload)] {
             signal_hook::flag::register(signal, Arc::clone(flag))?;
             pipe::register(signal, bell.rope()?)?;
         }
-        Ok(Self { stop, reload, _running: limit_the_stop()? })
+        Ok(Self { stop, reload, _running: limit_the_stop()?, _stop_log })
     }
 
     pub fn must_stop(&self) -> bool {

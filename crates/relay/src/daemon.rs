@@ -117,11 +117,12 @@ impl Relay {
     /// Writes the pid file, and serves on a runtime of its own until SIGTERM or SIGINT. On SIGHUP it
     /// takes new reaches, and the residents' settings, from the configuration at this path.
     pub fn run(self, config_path: &Path) -> Result<(), RelayError> {
-        let runtime = basin_server::runtime("following", self.budget.cores)
-            .max_blocking_threads(self.budget.disk_threads())
-            .build()?;
+        let mut builder = basin_server::runtime("following", self.budget.cores);
+        let runtime =
+            basin_server::start_runtime(builder.max_blocking_threads(self.budget.disk_threads()))?;
         let upkeep = self.upkeep.clone();
         let result = runtime.block_on(async {
+            let _stop_log = basin_node::StopLog::start()?;
             let mut terminate = signal(SignalKind::terminate())?;
             let mut interrupt = signal(SignalKind::interrupt())?;
             let mut hangup = signal(SignalKind::hangup())?;

@@ -41,7 +41,7 @@ pub fn keep_whole(
     let services = Services::new(REQUEST_TIMEOUT, on_failure);
     let services = Services { history_checks: Semaphore::new(1).into(), ..services };
     let reach = Arc::new(Reach::over(archive, rosters, pins, services)?);
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = basin_server::local_runtime()?;
     let run = async move {
         tokio::select! {
             () = supervise(reach.clone()) => {}

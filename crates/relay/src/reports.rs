@@ -240,7 +240,7 @@ async fn until_unsaved(reach: &Reach, changes: &mut watch::Receiver<()>) {
 pub fn save_at_a_stop(archives: Vec<Archive>) {
     const PATIENCE: Duration = Duration::from_secs(3);
     let (done, ended) = std::sync::mpsc::channel();
-    std::thread::spawn(move || {
+    let save = move || {
         // All are written before any is synced, which takes longer.
         let written = archives.iter().map(Archive::save_reports);
         let errors =
@@ -249,6 +249,9 @@ pub fn save_at_a_stop(archives: Vec<Archive>) {
             tracing::warn!(%error, "the newest reports were not saved");
         }
         done.send(()).ok();
-    });
+    };
+    if std::thread::Builder::new().spawn(save.clone()).is_err() {
+        save();
+    }
     ended.recv_timeout(PATIENCE).ok();
 }

@@ -62,7 +62,7 @@ impl Server {
 
     /// Serves on one thread of its own, so that clients cannot delay the caller's work.
     pub fn spawn(self, listener: TcpListener) -> io::Result<ServerThread> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = crate::local_runtime()?;
         let ((stop, stopped), (successors, next)) = (oneshot::channel(), mpsc::unbounded_channel());
         let serve_until_stopped = async move {
             tokio::select! {

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle, Runtime};
 
@@ -38,7 +39,7 @@ impl Threads {
             if cores == 0 {
                 return Ok(Handle::current());
             }
-            let runtime = runtime(name, threads).max_blocking_threads(pool + spare).build()?;
+            let runtime = start_runtime(runtime(name, threads).max_blocking_threads(pool + spare))?;
             let handle = runtime.handle().clone();
             running.0.push(runtime);
             io::Result::Ok(handle)
@@ -63,6 +64,19 @@ pub fn runtime(name: &str, threads: usize) -> Builder {
     // A thread's own queue holds 256 tasks. By default the rest get one turn in about sixty.
     builder.global_queue_interval(2);
     builder
+}
+
+/// Builds a runtime whose blocking pool always has a thread. If the system refuses a new thread, tokio queues
+/// the work for those that the pool has, but panics if it has none.
+pub fn start_runtime(builder: &mut Builder) -> io::Result<Runtime> {
+    let runtime = builder.thread_keep_alive(Duration::from_secs(u32::MAX.into())).build()?;
+    drop(runtime.spawn_blocking(|| ()));
+    Ok(runtime)
+}
+
+/// The same, for tasks that all run on the thread that calls `block_on`.
+pub fn local_runtime() -> io::Result<Runtime> {
+    start_runtime(Builder::new_current_thread().enable_all())
 }
 
 impl Drop for Running {

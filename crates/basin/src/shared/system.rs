@@ -10,7 +10,7 @@ pub use basin_node::note;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 pub fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = basin_server::local_runtime()?;
     let result = runtime.block_on(work);
     runtime.shutdown_background();
     result

@@ -41,6 +41,20 @@ fn cluster_json_describes_every_process_by_absolute_paths() {
 }
 
 #[test]
+fn a_daemon_logs_who_has_asked_it_to_stop() {
+    let rig = Rig::signing(SMALL);
+    for name in ["r01-s01", "relay1", "w1"] {
+        let pid = rig.pid(name);
+        signal(pid, Signal::TERM);
+        eventually("the stop", || (!is_alive(pid)).then_some(()));
+        let log = fs::read_to_string(rig.process(name).log).unwrap();
+        let line = log.lines().find(|it| it.contains("was asked to stop")).expect(name);
+        let clues = ["SIGTERM".into(), format!("pid={} ", std::process::id())];
+        assert!(clues.iter().all(|it| line.contains(it)), "{line}");
+    }
+}
+
+#[test]
 fn init_keeps_secrets_private_and_makes_no_group_key() {
     let rig = Rig::init(SMALL);
     for secret in ["b/authority.key", "b/nodes/r01-s01/identity.key", "b/nodes/w1/identity.key"] {

@@ -9,7 +9,7 @@
 mod tests;
 
 use std::sync::mpsc::{self, Receiver, TryRecvError};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Mutex};
 use std::time::{Duration, Instant};
 use std::{mem, thread};
 
@@ -21,6 +21,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 
 use super::ledger::Unrecorded;
+use crate::lock;
 use crate::mail::Ringer;
 use crate::store::{Disk, Write};
 
@@ -29,20 +30,20 @@ use crate::store::{Disk, Write};
 const LASTING_THREADS: usize = 16;
 const STACK_BYTES: usize = 256 * 1024;
 
-/// These threads are started as they are needed, so a station has one. They take work in turn, so at a
-/// busy witness none is ever idle long enough to end, and a burst must not add to them.
+/// These threads are started as they are needed, so a station has one. None ends, so a burst must not add to them.
 static DISK_THREADS: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
-    Builder::new_current_thread()
-        .thread_name("disk")
-        .max_blocking_threads(LASTING_THREADS)
-        .thread_stack_size(STACK_BYTES)
-        .thread_keep_alive(Duration::from_secs(120))
-        .build()
+    basin_server::start_runtime(
+        Builder::new_current_thread()
+            .thread_name("disk")
+            .max_blocking_threads(LASTING_THREADS)
+            .thread_stack_size(STACK_BYTES),
+    )
 });
 static FREE_THREADS: Semaphore = Semaphore::const_new(LASTING_THREADS);
 
 /// Does work that may block for ever, and rings once its result has been sent. If all the lasting threads
-/// are taken, the work gets a thread that ends with it, so no reach waits for another's disk.
+/// are taken, the work gets a thread that ends with it, so no reach waits for another's disk. If the system
+/// refuses that thread, the work waits for a lasting one.
 pub fn on_a_disk_thread<T: Send + 'static>(
     ringer: &Ringer,
     work: impl FnOnce() -> T + Send + 'static,
@@ -57,7 +58,11 @@ pub fn on_a_disk_thread<T: Send + 'static>(
         Ok(place) => drop(threads.spawn_blocking(move || (work(), drop(place)))),
         Err(_) => {
             let builder = thread::Builder::new().name("disk-extra".into()).stack_size(STACK_BYTES);
-            builder.spawn(work).context("cannot start a thread for the disk")?;
+            let work = Arc::new(Mutex::new(Some(work)));
+            let take_it_up = move || lock(&work).take().map(|work| work());
+            if builder.spawn(take_it_up.clone()).is_err() {
+                drop(threads.spawn_blocking(take_it_up));
+            }
         }
     }
     Ok(result)

@@ -38,6 +38,11 @@ impl Crew {
         has_a_place
     }
 
+    /// The thread that was to take a place could not be started.
+    pub fn vacate(&mut self) {
+        self.free -= 1;
+    }
+
     pub fn write_off_those_held_up(&mut self, now: Instant) {
         let is_held_up = |_: &Id, (thread, began): &mut (Pid, Instant)| {
             *began + LONGEST_WAIT <= now && !is_runnable(*thread)

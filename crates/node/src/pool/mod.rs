@@ -132,6 +132,11 @@ impl Scheduler {
         crew.enlist(self.threads.min(reaches as u32))
     }
 
+    /// Gives back the place that [`Self::enlist`] has just granted.
+    pub fn vacate(&self) {
+        lock(&self.state).crew.vacate();
+    }
+
     /// Every thread ends after its present turn.
     pub fn end(&self) {
         self.update(|state| state.is_ending = true);

@@ -40,7 +40,7 @@ pub(super) struct Reader(mpsc::Sender<(u64, Reply)>, watch::Receiver<Option<Stri
 
 impl Reader {
     pub fn spawn(gauge: ModbusGauge) -> Result<Self> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = basin_server::local_runtime()?;
         let (requests, queue) = mpsc::channel(1);
         let (faults, fault) = watch::channel(None);
         let work = move || runtime.block_on(answer_requests(gauge, queue, faults));

@@ -70,7 +70,7 @@ pub(super) struct Polled {
 
 impl Polled {
     pub fn spawn(mut gauge: SlowGauge) -> Result<Self> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = basin_server::local_runtime()?;
         let (results, last) = watch::channel(Err("waiting for the first measurement".into()));
         let (every, max_age_s) = gauge.pace();
         let poll = async move {
