@@ -32,6 +32,8 @@ pub struct Levels {
     narrow: Option<DatedBracket>,
     /// The level that was shown for each recent epoch, the oldest first.
     course: VecDeque<Level>,
+    /// Earlier levels are on another scale. One may still be shown, but takes no part in the rate of rise.
+    course_from: Epoch,
 }
 
 impl Levels {
@@ -42,12 +44,14 @@ impl Levels {
             formed_ms: BTreeMap::new(),
             narrow: None,
             course: VecDeque::new(),
+            course_from: 0,
         }
     }
 
     /// A calibration may move the level while the river stays where it is.
-    pub fn forget_the_course(&mut self) {
+    pub fn begin_a_course(&mut self, from_epoch: Epoch) {
         self.course.clear();
+        self.course_from = from_epoch;
     }
 
     /// Takes the brackets that the dam may believe, the oldest first, and decides what `status` shows.
@@ -117,7 +121,7 @@ impl Levels {
             let rate = risen_mm * HOUR_MS / i128::from(level.at.time_ms - old.at.time_ms);
             rate.clamp((-i32::MAX).into(), i32::MAX.into()) as i32
         });
-        self.course.push_back(level);
+        self.course.extend((self.course_from <= level.at.epoch).then_some(level));
     }
 }
 

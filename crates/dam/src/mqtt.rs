@@ -96,7 +96,7 @@ impl Message {
                 let (low_mm, high_mm) = (bracket.low_mm(), bracket.high_mm());
                 Expiring::new(status, at, Ends { low_mm, high_mm, reports: bracket.reports() })
             }),
-            rise_mm_per_hour: status.rise_mm_per_h,
+            rise_mm_per_hour: status.fresh_rise_mm_per_h(clocks),
         }
     }
 }
@@ -244,6 +244,20 @@ mod tests {
     use tokio::net::TcpSocket;
 
     use super::*;
+    use crate::guard::tests::{SCHEDULE, at, new_guard};
+
+    #[test]
+    fn a_message_has_a_rate_of_rise_only_beside_a_level_that_a_gate_may_act_on() {
+        let now_ms = SCHEDULE.tick_ms(10) + 500;
+        let mut guard = new_guard(None, now_ms);
+        guard.when(now_ms).give(10, 3000);
+        guard.when(now_ms + 1);
+        let status = Status { rise_mm_per_h: Some(-1650), ..guard.status() };
+        let rise = |status, ms| Message::new(&status, at(ms)).rise_mm_per_hour;
+        assert_eq!(rise(status, now_ms + 1), Some(-1650));
+        assert_eq!(rise(status, SCHEDULE.tick_ms(12)), None);
+        assert_eq!(rise(Status { alarm: true, ..status }, now_ms + 1), None);
+    }
 
     #[tokio::test]
     async fn an_address_that_loses_every_packet_does_not_hide_the_next() {

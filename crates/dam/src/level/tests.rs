@@ -215,6 +215,31 @@ fn the_rate_of_rise_follows_both_kinds_of_level_and_ends_with_them() {
     assert_eq!(rise(dam.until(FIRST + 8, 0)), NONE);
 }
 
+/// The river stands still, and the new tables add 300 mm.
+#[test]
+fn the_rate_of_rise_leaves_out_the_step_of_a_calibration_however_early_the_dam_hears_of_it() {
+    for notice_epochs in [0, 1, 8] {
+        let (mut dam, date) = (Dam::healthy(), FIRST + 10);
+        let scale = Scale { from_epoch: date };
+        for epoch in FIRST + 1..date + 10 {
+            if epoch + notice_epochs == date {
+                let annex = VouchedAnnex { scale, ..VouchedAnnex::default() };
+                dam.guard.vouch_on(&voucher(1, date, 0..30), Some(&annex)).unwrap();
+            }
+            if epoch < date {
+                dam.epoch(epoch, &[(0..30, 1000)], Some(1000));
+                continue;
+            }
+            dam.until(epoch, 100);
+            (0..30).for_each(|it| _ = dam.guard.offer_report(report_on(scale, it, epoch, 1300)));
+            dam.sign(epoch, 1300);
+            let rise = dam.until(epoch, 4900).registers(32768).1[2];
+            assert_eq!(dam.read.last(), Some(&(1, 1300)));
+            assert_eq!(rise, if epoch < date + 6 { NONE } else { 0 }, "{} epochs on", epoch - date);
+        }
+    }
+}
+
 #[test]
 fn fifteen_stations_own_signatures_give_a_starting_dam_a_bracket_but_no_good_level() {
     let mut dam = Dam::unanswered(0);
