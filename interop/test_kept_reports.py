@@ -3,12 +3,11 @@
 import csv
 import io
 import json
+import re
 import shutil
 import subprocess
 import time
 from pathlib import Path
-
-import pytest
 
 from support.basin import SmallBasin, small_basin
 from support.power import powered
@@ -86,12 +85,7 @@ def test_a_crest_outlasts_power_cuts_while_it_is_kept_and_once_it_is_sent(tmp_pa
         wait_for("every station's crest", lambda: crests(basin))
 
 
-class Withheld(Exception):
-    """The witness has the crests, and the relay has not."""
-
-
-@pytest.mark.xfail(strict=True, raises=Withheld, reason="the witness cannot catch up without them")
-def test_known_issue_a_restarted_witness_gives_a_crest_while_its_stations_are_dead(tmp_path):
+def test_a_restarted_witness_gives_a_crest_while_its_stations_are_dead(tmp_path: Path) -> None:
     with small_basin(tmp_path, period_ms=1000) as basin, powered(basin, tmp_path, "1500M") as power:
         level, stations = use_a_gauge(basin), ["r01-s01", "r01-s02", "r01-s03"]
         basin.up()
@@ -108,14 +102,7 @@ def test_known_issue_a_restarted_witness_gives_a_crest_while_its_stations_are_de
         with power.cut(["w1"]):
             time.sleep(6)
         basin.start("relay1")
-        time.sleep(10)
-        was_given = crests(basin)
-
-        for station in stations:
-            basin.start(station)
         wait_for("every station's crest", lambda: crests(basin))
-        if not was_given:
-            raise Withheld
 
 
 def report_files(basin: SmallBasin, name: str) -> list[Path]:
@@ -195,3 +182,29 @@ def test_a_witness_of_init_refuses_whoever_first_poses_as_its_relay(tmp_path: Pa
         wait_for("its warning", lambda: "pile up" in str(get_json(status)["warnings"]))
         time.sleep(3)
         assert old.exists() and pins.read_text() == told
+
+
+def test_a_witness_learns_no_key_from_a_receipt_and_check_says_which_to_list(
+    tmp_path: Path,
+) -> None:
+    with small_basin(tmp_path, witnesses=5, period_ms=500, delta_ms=35) as basin:
+        keys = basin.config_file("w1").with_name("identity.relay-keys")
+        keys.unlink()
+        basin.up()
+        newest = wait_for("reports", lambda: report_files(basin, "w1"))[-1]
+        old = newest.with_name(f"v2-{int(newest.stem[3:]) - 40 * DAY_FILES:010}.reports")
+        basin.kill("w1")
+        old.write_bytes(bytes(FILE_BYTES))
+        basin.start("w1")
+        log = basin.directory / "w1.restarts.log"
+        wait_for("its warning", lambda: "has no key here" in log.read_text())
+        assert old.exists() and not keys.exists()
+
+        def check(name: str) -> str:
+            argv = [BASIN, "check", basin.config_file(name)]
+            done = subprocess.run(argv, capture_output=True, text=True, check=True)
+            return done.stdout + done.stderr
+
+        line = re.search(r'put the line (.*"KEY")', check("w1"))[1]
+        keys.write_text(line.replace("KEY", re.search(r"by the key (\S+)", check("relay1"))[1]))
+        wait_for("its deletion", lambda: not old.exists())

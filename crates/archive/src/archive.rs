@@ -21,6 +21,7 @@ use tokio::sync::watch;
 use crate::challenge::Challenges;
 use crate::crowding::Crowding;
 use crate::gains::GainSubscribers;
+use crate::kept_rosters::Keeping;
 use crate::present::Rounds;
 use crate::reports::{ReportFiles, Reports};
 use crate::retention::Retention;
@@ -92,6 +93,7 @@ struct Shared {
     pinned_epoch: Mutex<Option<Epoch>>,
 
     rosters: Mutex<Chain>,
+    keeping: Keeping,
     voucher: Mutex<Option<Arc<SignedVoucher>>>,
     endorsement: Mutex<Option<Arc<Endorsement>>>,
     missed: MissedProofs,
@@ -128,6 +130,7 @@ impl Archive {
             pinned_epoch: Mutex::default(),
 
             rosters: Mutex::default(),
+            keeping: Keeping::default(),
             missed: MissedProofs::open(dir)?,
             reports: Reports::default(),
             voucher: Mutex::default(),
@@ -254,6 +257,7 @@ impl Archive {
         if pages.is_empty() {
             return Ok(());
         }
+        self.keep_rosters();
         let _recording = lock(&self.0.recording);
         // A backup that finds a page must find its outcomes.
         self.write_outcomes()?;
@@ -301,7 +305,7 @@ impl Archive {
         self.0.missed.record(&runs)
     }
 
-    /// Rosters come in order, from the charter on, which alone has no amendment. They are not saved.
+    /// Rosters come in order, from the charter on, which alone has no amendment. [`Archive::keep_rosters`] saves them.
     pub fn publish_roster(&self, roster: Arc<Roster>, amendment: Option<Bytes>) {
         lock(&self.0.rosters).add(roster, amendment);
         self.signal_change();
@@ -341,6 +345,9 @@ impl Archive {
     /// Cheap, and wakes only clients that wait for it.
     pub fn publish_status(&self, mut status: Status) {
         status.warnings.extend(lock(&self.0.process_warnings).values().flatten().cloned());
+        if status.caught_up {
+            self.trust_its_rosters();
+        }
         self.0.status.send_replace(Arc::new(status));
         // A moment at which it has caught up counts, though no client asks in it.
         self.is_healthy();
@@ -413,7 +420,8 @@ impl Archive {
 
     /// The newest signed outcome.
     pub fn latest(&self) -> Option<OutcomeJson> {
-        self.0.store.newest_signed().map(|(epoch, outcome)| self.json(epoch, Some(outcome)))
+        let (epoch, outcome) = self.0.store.newest_signed().filter(|_| !self.lacks_rosters())?;
+        Some(self.json(epoch, Some(outcome)))
     }
 
     /// `None` until the key is published.
@@ -510,6 +518,7 @@ impl Archive {
 
     /// It reads no reports.
     pub fn json_without_bound(&self, epoch: Epoch, outcome: Option<Outcome>) -> OutcomeJson {
+        let outcome = outcome.filter(|it| *it == Outcome::Missed || !self.lacks_rosters());
         let datum = outcome.and_then(Outcome::level_mm).and_then(|_| self.datum_at(epoch));
         let undecided = outcome.is_none() && self.is_undecided(epoch);
         let plain = OutcomeJson::new(self.reach(), self.schedule(), epoch, outcome);
@@ -529,6 +538,8 @@ impl Archive {
         self.0.standing.doubt_the_history();
         self.signal_change();
         reopened.and_then(|()| self.0.missed.write_again())?;
+        self.0.keeping.forget_the_file();
+        self.keep_rosters();
         // Reports never stop the readings. Whoever saves them warns if that fails.
         self.report_files().map(ReportFiles::reopen);
         Ok(())
@@ -536,6 +547,14 @@ impl Archive {
 
     pub fn dir(&self) -> &Path {
         &self.0.dir
+    }
+
+    pub(crate) fn keeping(&self) -> &Keeping {
+        &self.0.keeping
+    }
+
+    pub(crate) fn all_amendments(&self) -> Option<Vec<Bytes>> {
+        lock(&self.0.rosters).amendments()
     }
 
     pub(crate) fn held_reports(&self) -> &Reports {

@@ -25,6 +25,7 @@ pub fn create(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
 }
 
 /// Makes the creation, renaming or removal of `path` durable.
+#[expect(clippy::disallowed_methods, reason = "every error is passed on")]
 pub fn sync_parent(path: &Path) -> io::Result<()> {
     let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
     File::open(parent.unwrap_or(Path::new(".")))?.sync_all()

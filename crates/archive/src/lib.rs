@@ -3,6 +3,7 @@
 //! A station, witness or relay opens one [`Archive`] for each reach, writes into it, and hands
 //! clones to a server. The archive checks no signature: its owner records only what it has
 //! verified.
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
 mod archive;
 pub mod blocks;
@@ -13,15 +14,18 @@ pub mod dates;
 mod disk;
 pub mod durable;
 mod gains;
+mod kept_rosters;
 mod present;
 mod reports;
 mod retention;
 mod rosters;
+#[allow(clippy::disallowed_methods, reason = "it is the reader that stands in for them")]
 pub mod saved;
 mod scrub;
 mod standing;
 mod store;
 mod undecided;
+#[allow(clippy::disallowed_methods, reason = "it reads a device")]
 pub mod vmclock;
 
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -30,6 +34,7 @@ pub use archive::{Archive, Keyed, Status};
 pub use basin_api::lock;
 pub use disk::{DiskSpace, HUNG_AFTER};
 pub use gains::Gains;
+pub use kept_rosters::KeptRosters;
 pub use present::since_boot;
 pub use reports::{Finding, RECENT_REPORT_EPOCHS, ReportCursor, ReportFiles, SPARE_REPORT_EPOCHS};
 pub use store::{

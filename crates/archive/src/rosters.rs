@@ -28,6 +28,11 @@ impl Chain {
         }
     }
 
+    /// `None` until it has the charter.
+    pub fn amendments(&self) -> Option<Vec<Bytes>> {
+        self.rosters.first().map(|_| self.amendments.clone())
+    }
+
     pub fn at(&self, epoch: Epoch) -> Option<&Arc<Roster>> {
         self.rosters.iter().rfind(|roster| roster.from_epoch <= epoch)
     }

@@ -76,6 +76,14 @@ pub fn open(path: &Path) -> Result<Option<File>, Fault> {
     attempt(path, File::open(path))
 }
 
+/// Opens a file and reads from it. `None` if it is missing.
+pub fn read_part<T>(
+    path: &Path,
+    read: impl FnOnce(&File) -> io::Result<T>,
+) -> Result<Option<T>, Fault> {
+    attempt(path, File::open(path).and_then(|file| read(&file)))
+}
+
 /// Unlike [`Path::exists`], it does not say no of a file in a directory that it may not search.
 pub fn exists(path: &Path) -> Result<bool, Fault> {
     path.try_exists().map_err(|cause| Fault { path: path.into(), cause })
@@ -86,6 +94,15 @@ pub fn list(dir: &Path) -> Result<Vec<PathBuf>, Fault> {
     let paths = fs::read_dir(dir).and_then(|all| all.map(|it| Ok(it?.path())).collect());
     let mut paths: Vec<PathBuf> = attempt(dir, paths)?.unwrap_or_default();
     paths.sort();
+    Ok(paths)
+}
+
+/// Likewise for a directory that the node has made, and that may only be away for now.
+pub fn list_own(dir: &Path) -> Result<Vec<PathBuf>, Fault> {
+    let paths = list(dir)?;
+    if paths.is_empty() && !exists(dir)? {
+        return Err(Fault { path: dir.into(), cause: Errno::NOENT.into() });
+    }
     Ok(paths)
 }
 
@@ -153,7 +170,7 @@ pub fn is_a_bad_sector(error: &io::Error) -> bool {
 }
 
 /// Tells a missing file from a failure. A failure is logged once, until the path has been read again.
-pub fn attempt<T>(path: &Path, result: io::Result<T>) -> Result<Option<T>, Fault> {
+fn attempt<T>(path: &Path, result: io::Result<T>) -> Result<Option<T>, Fault> {
     static FAILING: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
     match result {
         Err(cause) if cause.kind() != ErrorKind::NotFound => {

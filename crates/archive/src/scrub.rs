@@ -9,6 +9,7 @@ use std::{fs, thread};
 use basin_reading::{Epoch, Outcome, Page};
 
 use crate::disk::HUNG_AFTER;
+use crate::saved::{self, Saved};
 use crate::store::files::summary_path;
 use crate::{Archive, lock};
 
@@ -85,7 +86,11 @@ impl Archive {
         let first_epoch = self.keyed()?.first_epoch;
         let newest = self.newest(first_epoch..=Epoch::MAX)?;
         let known = *lock(self.scrub_place());
-        let place = known.or_else(|| fs::read_to_string(self.scrub_path()).ok()?.parse().ok());
+        let place = known.or_else(|| match saved::read_text(&self.scrub_path(), str::parse) {
+            Saved::Found(place) => Some(place),
+            // Any place will do.
+            Saved::Missing | Saved::Damaged(_) | Saved::Unreadable(_) => None,
+        });
         let next =
             self.scrub(place.filter(|it| (first_epoch..=newest).contains(it)).unwrap_or(newest));
         let (next, minute) = (next.unwrap_or(Epoch::MAX), crate::now_ms() / 60_000);

@@ -107,7 +107,7 @@ fn is_gone_for_good(layout: &Layout, plan: &Plan, name: &str) -> bool {
 fn rosters_known_here(layout: &Layout, plan: &Plan, reach: ReachId) -> Result<Rosters> {
     let mut rosters = CharterFile::load_rosters(&layout.charter(reach))?;
     for site in plan.sites.iter().filter(|site| site.serves(reach)) {
-        keys::add_kept_rosters(&mut rosters, &keys::pin_path(&layout.identity(&site.name), reach));
+        keys::add_kept_rosters(&mut rosters, &keys::pin_path(&layout.identity(&site.name), reach))?;
     }
     Ok(rosters)
 }

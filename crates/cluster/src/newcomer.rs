@@ -114,6 +114,7 @@ fn write_files(layout: &Layout, plan: &Plan, site: &Site, replaces: &str) -> Res
     if site.role == Role::Witness {
         let member = enrol(layout, site)?;
         witness_config(layout, plan, site).save(&config)?;
+        provision::pass_on_relay_keys(layout, plan, name)?;
         return Ok(member);
     }
     let schedule = CharterFile::load(&layout.charter(site.reaches[0]))?.schedule;

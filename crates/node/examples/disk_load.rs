@@ -73,7 +73,7 @@ fn open(
         _ => Store::open_sharing(&own.join("state"), values, reach)?,
     };
     let mark = match layout {
-        "own" => store.pin_mark(&pin.with_extension("mark")),
+        "own" => store.pin_mark(&pin.with_extension("mark"))?,
         _ => store.pin_copies((marks, reach), &pin, &mut saved)?,
     };
     let mut disk = Disk::open((store, &mut saved), archive, pin)?;

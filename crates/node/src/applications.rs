@@ -110,8 +110,11 @@ impl List {
 impl Applications {
     /// A witness that has not been through `basin join` has none.
     pub fn read_token(&self, identity: &std::path::Path) {
-        let token = std::fs::read_to_string(Application::token_path(identity)).ok();
-        self.lock().token = token;
+        let file = basin_archive::saved::read_text(&Application::token_path(identity), str::parse);
+        // After an error it keeps the one that it has.
+        if let Ok(token) = file.whole() {
+            self.lock().token = token;
+        }
     }
 
     pub fn routes(&self, charters: BTreeMap<ReachId, Arc<CharterFile>>) -> Router {

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
+use basin_archive::saved::{self, Saved};
 use basin_protocol::Event;
 use basin_protocol::restart::mark;
 use basin_reading::ReachId;
@@ -56,7 +57,11 @@ impl Confirmations {
 }
 
 fn take(word: &Path) -> Option<String> {
-    fs::read_to_string(word).ok().filter(|_| fs::remove_file(word).is_ok())
+    match saved::read_text(word, str::parse) {
+        Saved::Found(text) => fs::remove_file(word).is_ok().then_some(text),
+        // It stays for the next look.
+        Saved::Missing | Saved::Damaged(_) | Saved::Unreadable(_) => None,
+    }
 }
 
 /// Tells a witness that runs on this machine that its clock is right.
@@ -82,7 +87,7 @@ pub fn vouch(
     let mut marks = MarkReader::default();
     for (reach, given) in given {
         let pin = keys::pin_path(&witness.identity, reach);
-        let newest = given.max(keys::load_rosters(&pin).len() as u64);
+        let newest = given.max(keys::load_rosters(&pin)?.len() as u64);
         if let Some(roster) = roster {
             ensure!(
                 newest == roster,
@@ -90,7 +95,7 @@ pub fn vouch(
                  lacks some, put the authority's file of rosters beside its charter, and restart it"
             );
         }
-        let copy = marks.read(reach, &pin);
+        let copy = marks.read(reach, &pin)?;
         match roster.is_some() || copy.is_some_and(|it| mark::knows_its_rosters(&it)) {
             true => _ = words.insert(reach, newest.to_string()),
             false => unmarked.push(reach),
@@ -135,7 +140,8 @@ fn give<'a>(
     let period_ms = charters.iter().map(|it| it.schedule().period_ms).max().unwrap_or(0);
     let words: Vec<_> = texts.map(write).collect::<Result<_>>()?;
     let deadline = Instant::now() + Duration::from_millis(period_ms) + PATIENCE;
-    while words.iter().any(|word| word.exists()) && Instant::now() < deadline {
+    while words.iter().any(|word| saved::exists(word).unwrap_or(true)) && Instant::now() < deadline
+    {
         thread::sleep(PAUSE);
     }
     let unheard = words.iter().filter(|word| take(word).is_some()).count();

@@ -5,10 +5,11 @@
 //! in which it was written, so a power cut leaves nothing half converted. `interop/test_upgrade.py`
 //! starts this build on what each earlier release has left.
 
-use std::path::Path;
-use std::{fs, io};
+use std::fs;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
+use basin_archive::saved;
 use basin_reading::ReachId;
 
 use crate::files;
@@ -45,9 +46,8 @@ pub fn check_format(dir: &Path) -> Result<Option<&'static str>> {
         "format-10",
     ];
     let check = || {
-        let name_of =
-            |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into());
-        let names: Vec<String> = fs::read_dir(dir)?.map(name_of).collect::<io::Result<_>>()?;
+        let name_of = |path: &PathBuf| Some(path.file_name()?.to_string_lossy().into_owned());
+        let names = Vec::from_iter(saved::list_own(dir)?.iter().filter_map(name_of));
         let marks = Vec::from_iter(names.iter().filter(|name| name.starts_with(PREFIX)));
         if let Some(earlier) = EARLIER.into_iter().find(|it| marks == [it]) {
             return Ok(Some(earlier));
@@ -64,8 +64,9 @@ pub fn check_format(dir: &Path) -> Result<Option<&'static str>> {
         }
         // The first design marked no owner, so a directory with such a mark has only lost this one.
         let reaches = Vec::from_iter(names.iter().filter(|name| name.parse::<ReachId>().is_ok()));
-        let has_an_owner = |reach: &&String| files::is_claimed(&dir.join(reach), OWNER);
-        if !reaches.is_empty() && !reaches.iter().any(has_an_owner) {
+        let owners = Vec::from_iter(reaches.iter().map(|it| files::marks_in(&dir.join(it), OWNER)));
+        if !reaches.is_empty() && !owners.iter().flatten().any(|it| !it.is_empty()) {
+            owners.into_iter().try_for_each(|it| it.map(drop))?;
             bail!(
                 "it has lost all its marks, or was written by the first design of Basin, which this \
                  build cannot read. Nothing in it has been changed. Move it away, or name another \

@@ -1,10 +1,10 @@
 //! Where a station or witness keeps its files, and the checks that they are its own.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use basin_archive::{Archive, Keyed};
+use basin_archive::{Archive, Keyed, saved};
 use basin_protocol::consensus::Settled;
 use basin_protocol::log::Record;
 use basin_protocol::observer;
@@ -41,7 +41,7 @@ impl Home<'_> {
 
     /// Whether this build could use the data directory. It writes nothing.
     pub fn check_format(&self) -> Result<()> {
-        if self.data_dir.exists() {
+        if saved::exists(self.data_dir)? {
             data_format::check_format(self.data_dir).map(drop)
         } else {
             Ok(())
@@ -78,12 +78,12 @@ impl Home<'_> {
         self.claim(rosters)?;
         let archive = Archive::open(&dir, charter.reach, charter.schedule)?;
         keys::save_charter_of_pin(&pin_path, charter.scope)?;
-        if pin_path.exists()
+        if saved::exists(&pin_path)?
             && let Some(first_epoch) = keys::load_first_epoch(&pin_path)
         {
             archive.expect_key(first_epoch);
         }
-        if let Ok(proof) = fs::read(self.restored_proof_path(charter.reach))
+        if let Some(proof) = self.restored_proof(charter.reach)?
             && let Some((key, first_epoch)) =
                 observer::key(rosters, &proof).or_else(|| key_by_the_first_page(&archive, &proof))
             && keys::load_pin(&pin_path)? == Some(key)
@@ -94,9 +94,14 @@ impl Home<'_> {
     }
 
     /// A witness's proof of a reach's key, for a backup.
-    pub fn proof_of_key(&self, reach: ReachId) -> Option<Vec<u8>> {
-        let restored = || fs::read(self.restored_proof_path(reach)).ok();
-        crate::store::spare_head(&keys::pin_path(self.identity, reach)).or_else(restored)
+    pub fn proof_of_key(&self, reach: ReachId) -> Result<Option<Vec<u8>>> {
+        let head = crate::store::spare_head(&keys::pin_path(self.identity, reach))?;
+        if head.is_some() { Ok(head) } else { self.restored_proof(reach) }
+    }
+
+    fn restored_proof(&self, reach: ReachId) -> Result<Option<Vec<u8>>> {
+        let path = self.restored_proof_path(reach);
+        Ok(saved::read(&path, |it| anyhow::Ok(it.to_vec())).unless_damaged()?)
     }
 
     /// The witness serves this proof until it has a newer one. If no other node has any, clients could

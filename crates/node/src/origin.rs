@@ -8,10 +8,10 @@
 //! identity.origin = a line for each reach given. Other lines are ignored
 //! ```
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
+use basin_archive::saved;
 use basin_protocol::restart::mark;
 use basin_reading::ReachId;
 
@@ -26,14 +26,15 @@ pub fn record(identity: &Path) -> Result<()> {
 
 /// Notes that the witness is given these reaches. It is new to those that it was never given before.
 pub fn add_reaches(identity: &Path, reaches: &[ReachId]) -> Result<()> {
-    let Ok(mut text) = fs::read_to_string(path(identity)) else { return Ok(()) };
+    let list = saved::read_text(&path(identity), str::parse::<String>);
+    let Some(mut text) = list.unless_damaged()? else { return Ok(()) };
     let started = reaches_beside(identity)?;
     for reach in reaches {
         if text.lines().any(|it| it == reach.to_string()) {
             continue;
         }
         if !started.contains(reach) {
-            let (mut file, _) = MarkFile::open(&mark_path(&pin_path(identity, *reach)));
+            let mut file = MarkFile::at(&mark_path(&pin_path(identity, *reach)));
             file.unwritten = Some(mark::blank());
             file.write();
             if let Some(why) = file.warning {

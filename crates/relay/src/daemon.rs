@@ -65,12 +65,12 @@ impl Relay {
         let pin_dir = config.pin_dir.clone();
         let pinned = move |reach| {
             let pins = crate::pins::Pins::open(&pin_dir, reach).ok()?;
-            pins.proof_of(pins.key().ok()??).map(|it| (it.key, it.first_epoch))
+            pins.proof_of(pins.key().ok()??).ok()?.map(|it| (it.key, it.first_epoch))
         };
         let opener = Opener::new(&config.data_dir, pinned, move |path, rosters| {
             let (config, services) = &shared;
             let reach = Reach::open(config, rosters, services.clone())?;
-            pins::adopt_alerts(config, reach.archive.reach());
+            pins::adopt_alerts(config, reach.archive.reach())?;
             Ok((reach.into(), path.into()))
         });
         let mut relay = Self {

@@ -12,9 +12,9 @@ use basin_archive::Finding;
 use basin_reading::Outcome;
 use tokio::time::sleep;
 
+use crate::door::Untaken;
 use crate::notices::next_beat;
-use crate::reach::{Reach, lock};
-use crate::reports::{Untaken, can_judge, genuine_news};
+use crate::reach::Reach;
 
 /// A lying witness can make its log seem endless.
 const PAUSE: Duration = Duration::from_millis(250);
@@ -24,9 +24,13 @@ pub async fn follow(reach: &Arc<Reach>, witness: &str) {
     let (period, mut cursor) =
         (Duration::from_millis(reach.archive.schedule().period_ms), LateCursor::default());
     // The state of the log when it was last read to its end.
-    let mut read = None;
+    let (mut read, mut round) = (None, 0);
     loop {
         reach.parked.wait_for(witness).await;
+        let newest_round = reach.copies.of(witness).round;
+        if round != newest_round {
+            (round, cursor, read) = (newest_round, LateCursor::default(), None);
+        }
         let log = reach.notice_from(witness).await.map(|it| it.late_log);
         if log.is_some() && log == read {
             next_beat(period).await;
@@ -35,10 +39,10 @@ pub async fn follow(reach: &Arc<Reach>, witness: &str) {
         match copy(reach, witness, cursor).await {
             Ok(next) if next != cursor => {
                 cursor = next;
-                lock(&reach.copied).entry(witness.into()).or_default().before_late_file = next.file;
+                reach.copies.advance(witness, round, |it| it.before_late_file = next.file);
                 sleep(PAUSE).await;
             }
-            // A witness that keeps no files refuses until it is restarted.
+            // A server that keeps no such log refuses until it is restarted.
             Ok(_) | Err(Untaken::Client(ClientError::Refused { status: 404, .. })) => {
                 read = log;
                 next_beat(period).await;
@@ -78,17 +82,11 @@ fn record(reach: &Reach, reports: Vec<ReportEventJson>) -> Result<(), Untaken> {
     for ReportEventJson { epoch, report } in reports {
         let is_signed = archive.outcome(epoch).and_then(Outcome::level_mm).is_some();
         // An hour with readings that has been deleted stays so, or liars could fill the disk with old ones.
-        if epoch >= archive.open_epoch() || is_signed && files.has_deleted(epoch) {
+        if is_signed && files.has_deleted(epoch) {
             continue;
         }
-        let roster = reach.roster_at(epoch);
-        if !can_judge(&roster, &report) {
-            return Err(Untaken::UnknownRoster);
-        }
-        let news = genuine_news((archive, &reach.stations, &roster), epoch, [&report]);
-        if !news.is_empty() {
-            archive.record_reports(epoch, &news)?;
-            without_a_reading.extend((!is_signed).then_some(epoch));
+        if reach.door.take((&reach.roster_at(epoch), epoch), [&report].into_iter())? && !is_signed {
+            without_a_reading.push(epoch);
         }
         files.distrust_if_inherited(epoch);
     }

@@ -11,14 +11,19 @@
 //! Order is not taken from any source: the archive serves by epoch.
 //!
 //! An auditor is a client of the same kind: [`export`] fetches a history, and [`audit`] checks it.
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
 pub mod audit;
 pub mod bridge;
+#[allow(clippy::disallowed_methods, reason = "it reads the kernel's files")]
 mod budget;
 mod challenge;
+#[allow(clippy::disallowed_methods, reason = "it reads the operator's file")]
 mod config;
+mod copies;
 mod daemon;
 mod disk;
+mod door;
 pub mod export;
 mod follow;
 pub mod in_order;
@@ -68,6 +73,12 @@ pub enum RelayError {
     Residents(#[from] basin_residents::ResidentsError),
     #[error("cannot run: {0}")]
     Runtime(#[from] io::Error),
+}
+
+impl From<basin_archive::saved::Fault> for RelayError {
+    fn from(fault: basin_archive::saved::Fault) -> Self {
+        Self::File { path: fault.path, error: fault.cause }
+    }
 }
 
 impl RelayError {

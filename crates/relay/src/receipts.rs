@@ -12,6 +12,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use basin_api::wire::text::{self, Text};
 use basin_api::wire::{Copied, ReceiptJson};
+use basin_archive::saved;
 use basin_protocol::Identity;
 use basin_protocol::statement::{Digest, Statement};
 use basin_reading::{Nonce, ReachId};
@@ -19,7 +20,7 @@ use basin_server::{Cache, Refusal};
 use serde::{Deserialize, Serialize};
 
 use crate::RelayError;
-use crate::reach::{Reach, lock};
+use crate::reach::Reach;
 
 /// What a witness asks. It names itself as the roster does.
 #[derive(Clone, Serialize, Deserialize)]
@@ -27,6 +28,9 @@ pub struct Question {
     pub witness: String,
     #[serde(with = "text")]
     pub nonce: Nonce,
+    /// That of its reports. A witness of an earlier release names none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub edition: Option<u64>,
 }
 
 #[derive(Serialize)]
@@ -39,8 +43,9 @@ impl Statement for Receipt<'_> {
 impl Question {
     pub fn path(&self, reach: ReachId) -> String {
         let witness = String::from_iter(self.witness.bytes().map(|it| format!("%{it:02x}")));
+        let edition = self.edition.map(|it| format!("&edition={it}")).unwrap_or_default();
         format!(
-            "/v1/reaches/{reach}/reports/receipt?witness={witness}&nonce={}",
+            "/v1/reaches/{reach}/reports/receipt?witness={witness}&nonce={}{edition}",
             self.nonce.to_text()
         )
     }
@@ -60,19 +65,35 @@ pub fn pins_path(identity: &Path) -> PathBuf {
     identity.with_extension("relay-keys")
 }
 
+/// The relays' keys that a witness has been told, by their addresses.
+pub fn listed_keys(identity: &Path) -> anyhow::Result<BTreeMap<String, String>> {
+    let path = pins_path(identity);
+    if saved::exists(&path)? { basin_node::config::read_toml(&path) } else { Ok(BTreeMap::new()) }
+}
+
+/// How to tell a witness a relay's key.
+pub fn advice(identity: &Path, relay: &str) -> String {
+    format!(
+        "put the line {relay:?} = \"KEY\" into {}, with the key that `basin check` prints at that relay",
+        pins_path(identity).display()
+    )
+}
+
 /// Makes the key at the first start. A relay that cannot use it still serves, and signs no receipts.
 pub(crate) fn own_key(pin_dir: &Path) -> Option<Arc<Identity>> {
     let path = key_path(pin_dir);
     let open = || {
         std::fs::create_dir_all(pin_dir).map_err(|it| RelayError::at(pin_dir)(it).to_string())?;
-        let identity = match path.exists() {
+        let identity = match saved::exists(&path).map_err(|it| it.to_string())? {
             true => basin_node::keys::load_identity(&path),
             false => basin_node::keys::create_signer(&path, None),
         };
         identity.map_err(|error| format!("{error:#}"))
     };
     let warn = |why: String| tracing::warn!("witnesses get no receipts for their reports: {why}");
-    open().map(Arc::new).map_err(warn).ok()
+    let identity = open().map_err(warn).ok()?;
+    tracing::info!(key = %identity.key(), "witnesses know this relay's receipts by this key");
+    Some(identity.into())
 }
 
 pub(crate) fn routes(reaches: &[Arc<Reach>], key: Option<Arc<Identity>>) -> Router {
@@ -86,7 +107,7 @@ pub(crate) fn routes(reaches: &[Arc<Reach>], key: Option<Arc<Identity>>) -> Rout
             key.as_ref().ok_or_else(|| Refusal::unavailable("this relay cannot use its key"))?;
         let roster = reach.newest_roster();
         let witness = roster.witnesses.iter().find(|it| it.name == question.witness);
-        let copied = witness.and_then(|it| lock(&reach.copied).get(&it.http).copied());
+        let copied = witness.map(|it| reach.copies.for_a_receipt(&it.http, question.edition));
         let copied = copied.unwrap_or_default();
         let signature = Receipt(&question, copied).sign(roster.charter_scope, key);
         Ok::<_, Refusal>(Cache::Never.on(Json(ReceiptJson { relay: key.key(), copied, signature })))

@@ -2,39 +2,26 @@
 
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use basin_api::client::ClientError;
-use basin_api::wire::MAX_REPORT_EPOCHS_PER_ANSWER;
+use basin_api::wire::{EDITION_HEADER, MAX_REPORT_EPOCHS_PER_ANSWER};
 use basin_archive::{Finding, RECENT_REPORT_EPOCHS, ReportFiles, SPARE_REPORT_EPOCHS};
 use basin_reading::Epoch;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use crate::ReportRetention;
+use crate::copies::Progress;
+use crate::door::Untaken;
 use crate::notices::next_beat;
 use crate::reach::{Reach, lock};
-use crate::reports::{Untaken, fetch};
+use crate::reports::fetch;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const RETRY: Duration = Duration::from_secs(5);
 const LIST_EVERY: Duration = Duration::from_secs(600);
-
-/// The stretches of epochs in which some source has filled a gap. It may have left reports out, so the others are
-/// asked too.
-#[derive(Default)]
-pub struct Fetched(Mutex<BTreeSet<u64>>);
-
-impl Fetched {
-    pub fn note(&self, epoch: Epoch) {
-        lock(&self.0).insert(epoch / MAX_REPORT_EPOCHS_PER_ANSWER);
-    }
-
-    fn has(&self, epoch: Epoch) -> bool {
-        lock(&self.0).contains(&(epoch / MAX_REPORT_EPOCHS_PER_ANSWER))
-    }
-}
 
 /// The newest reports wait behind no older ones. Those are fetched for one reach at a time, so that they
 /// hold up no outcomes either. It never returns.
@@ -45,63 +32,72 @@ pub async fn fill_from_a_witness(reach: &Arc<Reach>, witness: &str) {
         fill(reach, witness, 1..spare.start, None),
         fill(reach, witness, spare, Some(&turns)),
         relieve(reach, witness, &turns),
-        crate::late_reports::follow(reach, witness)
+        async {
+            first_epoch(reach).await;
+            crate::late_reports::follow(reach, witness).await
+        }
     );
 }
 
 /// A witness keeps still older reports until the relays sign for them. It never returns.
 async fn relieve(reach: &Arc<Reach>, witness: &str, turns: &Semaphore) {
-    let (first_epoch, mut copied_before) = (first_epoch(reach).await, 0);
+    let first_epoch = first_epoch(reach).await;
     loop {
         // Not by the clock: one that is ahead would have it sign for reports that are yet to come.
         let newest = reach.archive.newest(0..=Epoch::MAX).unwrap_or(0);
-        let first = first_epoch.max(copied_before);
         let end = *ReportFiles::span_of(newest.saturating_sub(SPARE_REPORT_EPOCHS)).start();
-        if copied_before < end {
-            match copy_old(reach, witness, first..end, turns).await {
-                Ok(()) => {
-                    copied_before = end;
-                    lock(&reach.copied).entry(witness.into()).or_default().before_epoch = end;
-                }
-                // Neither a full disk nor a witness that keeps no files is soon mended.
-                Err(
-                    Untaken::Store(_) | Untaken::Client(ClientError::Refused { status: 404, .. }),
-                ) => sleep(LIST_EVERY).await,
-                Err(why) => rest(reach, witness, &why).await,
+        let progress = reach.copies.of(witness);
+        let is_due = progress.copied.before_epoch < end || progress.is_in_doubt;
+        let copying = copy_old(reach, witness, first_epoch..end, turns);
+        match if is_due { copying.await } else { Ok(()) } {
+            Ok(()) => next_beat(RETRY).await,
+            // Neither a full disk nor a witness that keeps no files is soon mended.
+            Err(Untaken::Store(_) | Untaken::Client(ClientError::Refused { status: 404, .. })) => {
+                sleep(LIST_EVERY).await
             }
-        } else {
-            next_beat(RETRY).await;
+            Err(why) => rest(reach, witness, &why).await,
         }
     }
 }
 
+/// Copies and syncs what the witness has of these epochs, as far as this round has not, and notes that.
 async fn copy_old(
     reach: &Arc<Reach>,
     witness: &str,
     epochs: Range<Epoch>,
     turns: &Semaphore,
 ) -> Result<(), Untaken> {
-    let listed: BTreeSet<Epoch> =
-        reach.services.client.get_json(witness, &reach.path("reports/held")).await?;
+    let answer =
+        reach.services.client.get(witness, &reach.path("reports/held")).await?.success()?;
+    let edition = answer.headers.get(EDITION_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+    let listed: BTreeSet<Epoch> = answer.json()?;
+    let Progress { round, copied, .. } = reach.copies.note_edition(witness, edition);
     for file in listed.into_iter().map(ReportFiles::span_of) {
-        let (first, end) =
-            (epochs.start.max(*file.start()), epochs.end.min(file.end().saturating_add(1)));
+        let first = epochs.start.max(copied.before_epoch).max(*file.start());
+        let end = epochs.end.min(file.end().saturating_add(1));
         if first >= end {
             continue;
         }
+        let make_durable = || {
+            let archive = reach.archive.clone();
+            reach.disk.aside(move || {
+                archive.report_files().inspect(|it| it.distrust_if_inherited(first));
+                archive.sync_reports()
+            })
+        };
+        // Before too, so that no report counts as held which the disk lacks.
+        make_durable().await??;
         let mut next = Some(first);
         while let Some(from) = next {
             let _turn = turns.acquire().await;
             // The receipt is for all that the witness has, so enough reports for a bracket are too few.
             next = fill_first_gaps(reach, witness, from..end, from..end).await?;
         }
-        let archive = reach.archive.clone();
-        let make_durable = move || {
-            archive.report_files().inspect(|it| it.distrust_if_inherited(first));
-            archive.sync_reports()
-        };
-        reach.disk.aside(make_durable).await??;
+        make_durable().await??;
+        // A later file that the witness cannot read must not keep this one on its disk.
+        reach.copies.advance(witness, round, |it| it.before_epoch = end);
     }
+    reach.copies.advance(witness, round, |it| it.before_epoch = it.before_epoch.max(epochs.end));
     Ok(())
 }
 
@@ -158,7 +154,6 @@ pub async fn fill(reach: &Arc<Reach>, source: &str, ages: Range<u64>, turns: Opt
 /// It never returns.
 pub async fn copy_floods(reach: Arc<Reach>, peer: String, rule: ReportRetention) {
     let mut done = BTreeSet::new();
-    first_epoch(&reach).await;
     loop {
         match copy_listed(&reach, &peer, &rule, &mut done).await {
             Ok(()) => sleep(LIST_EVERY).await,
@@ -173,21 +168,21 @@ async fn copy_listed(
     rule: &ReportRetention,
     done: &mut BTreeSet<Epoch>,
 ) -> Result<(), Untaken> {
-    let client = &reach.services.client;
+    let (client, first_epoch) = (&reach.services.client, first_epoch(reach).await);
     let listed: Vec<Epoch> = client.get_json(peer, &reach.path("reports/held")).await?;
     let floods: BTreeSet<Epoch> =
         client.get_json(peer, &reach.path("reports/held?floods=yes")).await?;
     let old = rule.epochs_of_floods_alone(reach.archive.open_epoch());
     for span in listed.into_iter().map(ReportFiles::span_of) {
         let (first, end, rule) = (*span.start(), span.end().saturating_add(1), rule.clone());
-        if end <= old.start || old.end <= first || done.contains(&first) {
+        if end <= old.start.max(first_epoch) || old.end <= first || done.contains(&first) {
             continue;
         }
         let (archive, is_a_flood) = (reach.archive.clone(), floods.contains(&first));
         // The peer may have judged it by stages that have since been raised.
         let judge = move || match archive.report_files().filter(|_| is_a_flood) {
             Some(files) => files.note(Finding::Flood, first).map(|()| false),
-            None => Ok(rule.is_proved_calm(&span)),
+            None => rule.is_proved_calm(&span),
         };
         let is_calm = reach.disk.aside(judge).await??;
         let mut next = (!is_calm).then_some(first);
@@ -228,13 +223,14 @@ fn first_gaps(
     let is_gap = |epoch: Epoch, is_whole: bool| {
         let (roster, held) = (reach.roster_at(epoch), || archive.reports(epoch).len());
         archive.voucher_at(epoch).is_none_or(|it| it.voucher.roster != roster.scope.0)
-            || (doubted.contains(&epoch) || reach.fetched_reports.has(epoch))
+            || (doubted.contains(&epoch) || reach.door.was_filled(epoch))
                 && held() < roster.stations.len()
             || !is_whole && held() < roster.quorum().honest_alone()
     };
     let mut from = epochs.start;
     while from < epochs.end {
-        let (file, is_whole) = (ReportFiles::span_of(from), files.is(Finding::Whole, from));
+        let (file, is_whole) =
+            (ReportFiles::span_of(from), files.is(Finding::Whole, from).is_ok_and(|it| it));
         let looked_at = from..=(epochs.end - 1).min(*file.end());
         if let Some(first) = looked_at.clone().find(|it| is_gap(*it, is_whole)) {
             let mut fitting = first..epochs.end.min(first + MAX_REPORT_EPOCHS_PER_ANSWER);

@@ -41,7 +41,7 @@ enum River {
     Calm,
     /// Nothing tells what a flood is on the scale of those levels.
     OnAnotherScale,
-    /// Some outcomes are lacking.
+    /// Some outcomes are lacking, or something cannot be read.
     Unknown,
 }
 
@@ -89,12 +89,12 @@ impl ReportRetention {
         };
         let now = latest.epoch.min(self.archive.schedule().epoch_at(basin_archive::now_ms()));
         let Range { start: first_of_floods, end: first_kept } = self.epochs_of_floods_alone(now);
-        let (mut noted, trusts_calm) = (Ok(()), !self.has_overlooked_a_flood(files));
+        let (mut noted, trusts_calm) = (Ok(()), !self.may_have_overlooked_a_flood(files)?);
         for span in files.spans() {
             let (first, is_old) = (*span.start(), *span.end() < first_kept);
-            let is_judged = files.is(Finding::Flood, first)
-                || !is_old && trusts_calm && files.is(Finding::Calm, first);
-            if is_old && (*span.end() < first_of_floods || self.is_proved_calm(&span)) {
+            let is_judged = files.is(Finding::Flood, first)?
+                || !is_old && trusts_calm && files.is(Finding::Calm, first)?;
+            if is_old && (*span.end() < first_of_floods || self.is_proved_calm(&span)?) {
                 files.delete(first)?;
             } else if !is_judged {
                 // A disk that is too full for a note must still be pruned.
@@ -109,14 +109,15 @@ impl ReportRetention {
     }
 
     /// A file that was found calm is looked at again, in case a stage that was too high has been corrected.
-    pub(crate) fn is_proved_calm(&self, span: &RangeInclusive<Epoch>) -> bool {
-        let was = |it| self.archive.report_files().is_some_and(|files| files.is(it, *span.start()));
-        !was(Finding::Flood)
+    pub(crate) fn is_proved_calm(&self, span: &RangeInclusive<Epoch>) -> Result<bool, StoreError> {
+        let was =
+            |it| self.archive.report_files().map_or(Ok(false), |files| files.is(it, *span.start()));
+        Ok(!was(Finding::Flood)?
             && match self.river_near(span) {
                 River::Calm => true,
-                River::OnAnotherScale => was(Finding::Calm),
+                River::OnAnotherScale => was(Finding::Calm)?,
                 River::InFlood | River::Unknown => false,
-            }
+            })
     }
 
     fn river_near(&self, span: &RangeInclusive<Epoch>) -> River {
@@ -131,9 +132,10 @@ impl ReportRetention {
         let alike = near.clone().rev().take_while(is_alike).last().map(|it| it..=*near.end());
         let flood_mm = newest.as_ref().and_then(|it| self.flood_mm(it, *span.end()));
         let Some((alike, flood_mm)) = alike.zip(flood_mm) else { return River::OnAnotherScale };
-        if self.reaches(flood_mm, &alike) {
+        let reaches = self.reaches(flood_mm, &alike);
+        if reaches == Some(true) {
             River::InFlood
-        } else if self.archive.newest_owed(near.clone()).is_some() {
+        } else if reaches.is_none() || self.archive.newest_owed(near.clone()).is_some() {
             River::Unknown
         } else if alike == near {
             River::Calm
@@ -143,22 +145,42 @@ impl ReportRetention {
     }
 
     /// A flood may break so many gauges that nothing is signed. The reports are then its only record.
-    fn reaches(&self, flood_mm: i32, epochs: &RangeInclusive<Epoch>) -> bool {
-        let mut outcomes = epochs.clone().zip(self.archive.outcomes(epochs.clone()));
-        outcomes.any(|(epoch, outcome)| match outcome.and_then(Outcome::level_mm) {
-            Some(level_mm) => level_mm >= flood_mm,
-            None => self.archive.reports(epoch).iter().any(|it| it.level_mm >= flood_mm),
-        })
+    /// `None` if nothing shows a flood, but something could not be read.
+    fn reaches(&self, flood_mm: i32, epochs: &RangeInclusive<Epoch>) -> Option<bool> {
+        let mut is_all_read = true;
+        for (epoch, outcome) in epochs.clone().zip(self.archive.outcomes(epochs.clone())) {
+            let highest_mm = self.level_mm(epoch, outcome).and_then(|level_mm| match level_mm {
+                Some(_) => Some(level_mm),
+                None => {
+                    Some(self.archive.all_reports(epoch).ok()?.iter().map(|it| it.level_mm).max())
+                }
+            });
+            if highest_mm.flatten() >= Some(flood_mm) {
+                return Some(true);
+            }
+            is_all_read &= highest_mm.is_some();
+        }
+        is_all_read.then_some(false)
     }
 
-    /// Whether a file that passed for calm reaches today's stage, which has then been lowered since.
-    fn has_overlooked_a_flood(&self, files: &ReportFiles) -> bool {
-        files.spans().iter().any(|span| {
+    /// The level of what the archive gave for this epoch. `None` if it holds an outcome that it could not read.
+    fn level_mm(&self, epoch: Epoch, given: Option<Outcome>) -> Option<Option<i32>> {
+        let is_read = given.is_some() || self.archive.newest_gap(epoch..=epoch).is_some();
+        is_read.then(|| given.and_then(Outcome::level_mm))
+    }
+
+    /// Whether a file that passed for calm may reach today's stage, which has then been lowered since.
+    fn may_have_overlooked_a_flood(&self, files: &ReportFiles) -> Result<bool, StoreError> {
+        for span in files.spans() {
             let stage_mm = || self.stage_mm(&*self.archive.roster_at(*span.end())?);
-            files.is(Finding::Calm, *span.start())
-                && !files.is(Finding::Flood, *span.start())
-                && stage_mm().is_some_and(|it| self.reaches(it, span))
-        })
+            if files.is(Finding::Calm, *span.start())?
+                && !files.is(Finding::Flood, *span.start())?
+                && stage_mm().is_some_and(|it| self.reaches(it, &span) != Some(false))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn first_epoch(&self) -> Epoch {
@@ -193,8 +215,10 @@ impl ReportRetention {
         {
             return None;
         }
-        let level_mm = |epoch: &Epoch| self.archive.outcome(*epoch)?.level_mm();
-        let mut levels = Vec::from_iter(alike.iter().filter_map(level_mm));
+        let mut levels = Vec::new();
+        for &epoch in alike {
+            levels.extend(self.level_mm(epoch, self.archive.outcome(epoch))?);
+        }
         levels.sort_unstable();
         levels.get(levels.len() / 2).copied()
     }

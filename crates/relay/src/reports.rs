@@ -1,46 +1,28 @@
-//! Getting the stations' reports, checking them and saving them.
+//! Getting the stations' reports, and saving them. [`crate::door`] checks them.
 //!
 //! Reports come ahead of their reading on every source's stream, and the relay keeps all that are genuine.
 //! So a source that leaves some out changes nothing while another is honest. What no stream has brought,
 //! as while the relay was down, it asks each source for ([`crate::report_gaps`]).
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::sync::{Arc, LazyLock, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use basin_api::ReportedEvents;
 use basin_api::client::{ClientError, Event};
-use basin_api::wire::{ReportEventJson, ReportJson, ReportsJson};
-use basin_archive::{Archive, StoreError};
-use basin_protocol::roster::KnownRoster;
+use basin_api::wire::{ReportEventJson, ReportsJson};
+use basin_archive::Archive;
+use basin_reading::Epoch;
 use basin_reading::warning::Warning;
-use basin_reading::{
-    Epoch, MAX_STATIONS, NodeKey, PreparedStation, ReportChecker, SignedReport, SignedVoucher,
-};
 use tokio::sync::watch;
 
+use crate::door::{LIVE_EPOCHS, Untaken};
 use crate::notices::change_or_beat;
 use crate::reach::{Reach, lock};
 
-/// A stream's reports count only so near the present, which bounds the memory that they take.
-const LIVE_EPOCHS: u64 = 4;
 /// Less than the time after a deadline at which streams give up on an epoch.
 const BRACKET_WAIT: Duration = Duration::from_millis(500);
 const SAVE_EVERY: Duration = Duration::from_secs(1);
-
-/// Why a source's reports must be asked for again.
-#[derive(Debug, thiserror::Error)]
-pub enum Untaken {
-    #[error(transparent)]
-    Client(#[from] ClientError),
-    #[error(transparent)]
-    Store(#[from] StoreError),
-    #[error(transparent)]
-    Stopped(#[from] tokio::task::JoinError),
-    #[error("they are of a roster that this relay has yet to learn")]
-    UnknownRoster,
-}
 
 /// The stream's next event that is no report. The reports before it are taken.
 pub async fn next_event(
@@ -84,9 +66,8 @@ async fn take_live(reach: &Arc<Reach>, epoch: Epoch, events: &[ReportEventJson])
         if reach.archive.newest(0..=Epoch::MAX).is_some_and(|it| epoch.abs_diff(it) <= LIVE_EPOCHS)
         {
             let (own, events) = (reach.clone(), events.to_vec());
-            let keep = move || match &news_among(&own, epoch, &events)[..] {
-                [] => Ok(()),
-                news => own.archive.record_reports(epoch, news),
+            let keep = move || {
+                own.door.take((&own.roster_at(epoch), epoch), events.iter().map(|it| &it.report))
             };
             reach.disk.aside(keep).await.ok();
         }
@@ -99,69 +80,7 @@ async fn take_live(reach: &Arc<Reach>, epoch: Epoch, events: &[ReportEventJson])
         let archive = reach.archive.clone();
         reach.disk.aside(move || archive.publish_reports(epoch, &[])).await.ok();
     }
-    let news = news_among(reach, epoch, events);
-    if !news.is_empty() {
-        reach.archive.publish_reports(epoch, &news);
-    }
-}
-
-fn news_among(reach: &Reach, epoch: Epoch, events: &[ReportEventJson]) -> Vec<SignedReport> {
-    genuine_news(
-        (&reach.archive, &reach.stations, &reach.roster_at(epoch)),
-        epoch,
-        events.iter().map(|it| &it.report),
-    )
-}
-
-/// The keys of a reach's stations, prepared for checking their reports.
-#[derive(Default)]
-pub struct Stations(Mutex<BTreeMap<NodeKey, Option<Arc<PreparedStation>>>>);
-
-impl Stations {
-    fn prepared(&self, key: NodeKey) -> Option<Arc<PreparedStation>> {
-        let mut all = lock(&self.0);
-        // Leavers' keys pile up. Those that are still needed are soon prepared again.
-        if all.len() > 2 * MAX_STATIONS {
-            all.clear();
-        }
-        all.entry(key).or_insert_with(|| PreparedStation::new(key).map(Arc::new)).clone()
-    }
-}
-
-/// The claims that the archive lacks, and that a station of the epoch's roster has signed.
-///
-/// A bad signature is not held against the source. Witnesses check by ZIP 215, so an honest one may pass
-/// on a liar's signature that the strict check here, and so an outside library, refuses.
-pub fn genuine_news<'a>(
-    (archive, stations, roster): (&Archive, &Stations, &KnownRoster),
-    epoch: Epoch,
-    claims: impl IntoIterator<Item = &'a ReportJson, IntoIter: Clone>,
-) -> Vec<SignedReport> {
-    static CHECKER: LazyLock<ReportChecker> = LazyLock::new(ReportChecker::default);
-    let (held, claims) = (archive.reports(epoch), claims.into_iter());
-    let lacking =
-        roster.stations.iter().filter(|it| held.iter().all(|held| held.station != it.key));
-    let news = Vec::from_iter(lacking.filter_map(|station| {
-        let claim = claims.clone().find(|it| it.station == station.name)?;
-        Some((stations.prepared(station.key)?, claim.signed_by(station.key)))
-    }));
-    if news.is_empty() {
-        return Vec::new();
-    }
-    let claims = news.iter().map(|(station, report)| (&**station, *report));
-    CHECKER.genuine((roster.charter_scope.0, epoch, roster.annex.scale), claims)
-}
-
-/// Whether this roster can tell a genuine report from a forged one. If not, the source goes by another
-/// roster, and dropping the report must not count as having copied it: a receipt would have it deleted.
-pub fn can_judge(roster: &KnownRoster, claim: &ReportJson) -> bool {
-    claim.scale == roster.annex.scale && roster.stations.iter().any(|it| it.name == claim.station)
-}
-
-/// Whether the archive's key has signed this voucher, for its reach.
-pub fn is_own(archive: &Archive, signed: &SignedVoucher) -> bool {
-    signed.voucher.reach == archive.reach()
-        && archive.keyed().is_some_and(|it| signed.verify(&it.key).is_ok())
+    reach.door.take_live((&reach.roster_at(epoch), epoch), events.iter().map(|it| &it.report));
 }
 
 /// Takes what a source has of these epochs, which fit one answer.
@@ -174,35 +93,8 @@ pub async fn fetch(
     let answer: Vec<ReportsJson> = reach.services.client.get_json(source, &path).await?;
     let is_history = epochs.end() - epochs.start() > LIVE_EPOCHS;
     let (turns, own) = (is_history.then_some(&*reach.services.history_checks), reach.clone());
-    reach.disk.in_turn(turns, reach.disk.aside(move || record(&own, epochs, &answer))).await?
-}
-
-fn record(
-    reach: &Reach,
-    epochs: RangeInclusive<Epoch>,
-    answer: &[ReportsJson],
-) -> Result<(), Untaken> {
-    let (archive, mut is_judged) = (&reach.archive, true);
-    for json in epochs.filter_map(|epoch| answer.iter().find(|it| it.outcome.epoch == epoch)) {
-        if let Some(signed) = json.voucher.clone().map(SignedVoucher::from)
-            && is_own(archive, &signed)
-        {
-            // Its newcomers' reports would be dropped, and the epoch would no longer look like a gap.
-            if signed.voucher.from_epoch > reach.newest_roster().from_epoch {
-                return Err(Untaken::UnknownRoster);
-            }
-            archive.keep_voucher(signed.into())?;
-        }
-        let roster = reach.roster_at(json.outcome.epoch);
-        is_judged &= json.reports.iter().all(|it| can_judge(&roster, it));
-        let news =
-            genuine_news((archive, &reach.stations, &roster), json.outcome.epoch, &json.reports);
-        if !news.is_empty() {
-            reach.fetched_reports.note(json.outcome.epoch);
-            archive.record_reports(json.outcome.epoch, &news)?;
-        }
-    }
-    is_judged.then_some(()).ok_or(Untaken::UnknownRoster)
+    let take = move || own.door.take_answer(&own.known_rosters(), epochs, &answer);
+    reach.disk.in_turn(turns, reach.disk.aside(take)).await?
 }
 
 /// Saves the live reports with each reading, and syncs them for a client that waits. A disk that fails

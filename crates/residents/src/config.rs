@@ -137,6 +137,7 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
 
 impl Config {
     /// Reads the file of a relay that serves these reaches.
+    #[expect(clippy::disallowed_methods, reason = "every error is passed on")]
     pub fn load(path: &Path, served: &[ReachId]) -> Result<Self, ResidentsError> {
         let bytes =
             fs::read(path).map_err(|error| ResidentsError::File { path: path.into(), error })?;

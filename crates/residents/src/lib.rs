@@ -2,6 +2,7 @@
 //!
 //! Both only read the relay's archives, and every answer is the same for everybody, so that
 //! ordinary caches can carry the crowd. The page's own files are in `web/`.
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
 mod alerts;
 mod config;

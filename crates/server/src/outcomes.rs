@@ -128,6 +128,33 @@ pub async fn all_latest(
     sharing.answer("latest", now_ms() / 1000, list).await
 }
 
+/// The gate of every route that names a reach. While a server cannot tell the datums of its history, it
+/// answers only on the routes that are known to give no level.
+pub fn require_datums(archive: &Archive, route: &str) -> Result<(), Refusal> {
+    const WITHOUT_LEVELS: [&str; 13] = [
+        "key.pem",
+        "roster",
+        "rosters",
+        "present",
+        "challenge",
+        "voucher",
+        "proofs",
+        "pages",
+        "holds",
+        "status",
+        "orders",
+        "charter",
+        "stages",
+    ];
+    let leaf = route.strip_prefix("/v1/reaches/{reach}/").and_then(|it| it.split('/').next());
+    if archive.lacks_rosters() && leaf.is_none_or(|it| !WITHOUT_LEVELS.contains(&it)) {
+        return Err(Refusal::unavailable(
+            "this server has lost its rosters, and has yet to get them back",
+        ));
+    }
+    Ok(())
+}
+
 pub fn require_current(archive: &Archive) -> Result<(), Refusal> {
     let refusal = || Refusal::unavailable("this server has not caught up: ask another");
     archive.is_current().then_some(()).ok_or_else(refusal)

@@ -7,22 +7,38 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::header::CONTENT_TYPE;
 use basin_api::wire::{
-    LateCursor, MAX_REPORT_EPOCHS_PER_ANSWER, NoticeJson, NoticesJson, OutcomeJson, Verdict,
-    VoucherJson,
+    EDITION_HEADER, LateCursor, MAX_REPORT_EPOCHS_PER_ANSWER, NoticeJson, NoticesJson, OutcomeJson,
+    Verdict, VoucherJson,
 };
-use basin_archive::{Archive, Finding};
+use basin_archive::{Archive, Finding, StoreError};
 use basin_reading::{Epoch, Outcome, SignedReport, SignedVoucher};
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 
+use super::Api;
 use super::answer::{Answer, Cache, Params, Reach, Refusal, Span, parse_number, parse_step};
 use super::outcomes::require_current;
-use super::{Api, in_parts};
+use super::turns::in_fallible_parts;
 
 /// A disk that stalls for longer is like one that fails: reports are then served from memory.
 const SYNC_PATIENCE: Duration = Duration::from_secs(2);
 /// A relay that has just started asks for the voucher twice a second.
 const VOUCHER_PATIENCE: Duration = Duration::from_millis(1500);
+
+fn unreadable(_: StoreError) -> Refusal {
+    Refusal::unavailable("this server cannot read its reports: ask another")
+}
+
+/// A relay would take an empty answer for all that there is, and sign a receipt.
+fn require_its_files(archive: &Archive) -> Result<(), Refusal> {
+    if archive.roster_at(Epoch::MAX).is_none() {
+        return Err(Refusal::unavailable("this server has yet to read its rosters"));
+    }
+    if archive.lacks_its_report_files() {
+        return Err(Refusal::unavailable("this server cannot open its reports: ask another"));
+    }
+    Ok(())
+}
 
 /// A roster's voucher may come after its first reading. A newcomer's report waits for it, since
 /// nobody could check an answer that held one without the other.
@@ -76,7 +92,7 @@ pub async fn one(
         let json = archive.reports_json(epoch, reports).filter(|it| is_whole(&it.outcome));
         json.ok_or_else(|| Refusal::not_found("this relay keeps too few reports of that epoch"))
     };
-    let mut reports = archive.reports(epoch);
+    let mut reports = archive.all_reports(epoch).map_err(unreadable)?;
     json_of(&reports)?;
     let voucher = await_voucher(&archive, epoch).await?;
     keep_provable(&mut reports, voucher.as_deref());
@@ -103,14 +119,16 @@ pub async fn range(
 ) -> Answer {
     let every = parse_step("every", every.as_deref())?.unwrap_or(1);
     let epochs = span.epochs()?.step_by(every as usize).take(MAX_REPORT_EPOCHS_PER_ANSWER as usize);
-    if raw.is_some() && archive.roster_at(Epoch::MAX).is_none() {
-        // A relay would take an empty list for all that there is, and sign a receipt.
-        return Err(Refusal::unavailable("this server has yet to read its rosters"));
+    if raw.is_some() {
+        require_its_files(&archive)?;
     }
-    if raw.is_none()
-        && api.is_relay()
-        && let Some(first) = epochs.clone().find(|it| !archive.reports(*it).is_empty())
-    {
+    // Each is read once here, since an answer that has begun can only be broken off.
+    let mut first = None;
+    for epoch in epochs.clone() {
+        let has_some = !archive.all_reports(epoch).map_err(unreadable)?.is_empty();
+        first = first.or(has_some.then_some(epoch));
+    }
+    if let Some(first) = first.filter(|_| raw.is_none() && api.is_relay()) {
         await_voucher(&archive, first).await?;
     }
     let synced = archive.recent_report_counts();
@@ -119,7 +137,11 @@ pub async fn range(
     }
     let (mut last_voucher, mut separator) = (None, "");
     let entries = epochs.filter_map(move |epoch| {
-        let (mut reports, voucher) = (archive.reports(epoch), archive.voucher_at(epoch));
+        let mut reports = match archive.all_reports(epoch) {
+            Ok(reports) => reports,
+            Err(error) => return Some(Err(error)),
+        };
+        let voucher = archive.voucher_at(epoch);
         if raw.is_none() {
             reports.truncate(synced.get(&epoch).copied().unwrap_or(usize::MAX));
             keep_provable(&mut reports, voucher.as_deref());
@@ -130,10 +152,10 @@ pub async fn range(
             last_voucher = voucher;
         }
         let separator = std::mem::replace(&mut separator, ",");
-        Some(separator.to_owned() + &serde_json::to_string(&json).ok()?)
+        Some(Ok(separator.to_owned() + &serde_json::to_string(&json).ok()?))
     });
-    let array = ["[".into()].into_iter().chain(entries).chain(["]".into()]);
-    Ok(Cache::Never.on(([(CONTENT_TYPE, "application/json")], in_parts(array))))
+    let array = [Ok("[".into())].into_iter().chain(entries).chain([Ok("]".into())]);
+    Ok(Cache::Never.on(([(CONTENT_TYPE, "application/json")], in_fallible_parts(array))))
 }
 
 #[derive(Deserialize)]
@@ -150,11 +172,18 @@ pub async fn held(
     if !archive.has_spare_reports() {
         api.require_relay()?;
     }
-    let firsts = archive.report_files().into_iter().flat_map(|files| {
-        let firsts = files.spans().into_iter().map(|it| *it.start());
-        firsts.filter(|first| only.floods.is_none() || files.is(Finding::Flood, *first))
-    });
-    Ok(Cache::Never.on(Json(Vec::from_iter(firsts))))
+    require_its_files(&archive)?;
+    let (mut firsts, mut edition) = (Vec::new(), 0);
+    if let Some(files) = archive.report_files() {
+        // The edition first: a list that is newer than its edition can only earn a void receipt.
+        edition = files.edition();
+        for first in files.spans().into_iter().map(|it| *it.start()) {
+            if only.floods.is_none() || files.is(Finding::Flood, first).map_err(unreadable)? {
+                firsts.push(first);
+            }
+        }
+    }
+    Ok(Cache::Never.on(([(EDITION_HEADER, edition.to_string())], Json(firsts))))
 }
 
 /// The reaches that have late reports, restored readings or no key, so that a relay need not ask about each.
@@ -174,8 +203,8 @@ pub async fn late(Reach(archive): Reach, Params(cursor): Params<LateCursor>) -> 
     if !archive.has_spare_reports() {
         return Err(Refusal::not_found("only witnesses serve this"));
     }
-    // Without its rosters it would leave reports out, and the relay would never ask for those again.
-    require_current(&archive)?;
-    let unreadable = |_| Refusal::unavailable("this server cannot read its reports");
-    Ok(Cache::Never.on(Json(archive.late_reports(cursor).map_err(unreadable)?)))
+    require_its_files(&archive)?;
+    let early =
+        || Refusal::unavailable("this server has yet to learn the roster of its next report");
+    Ok(Cache::Never.on(Json(archive.late_reports(cursor).map_err(unreadable)?.ok_or_else(early)?)))
 }

@@ -15,6 +15,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 
 use super::answer::{Answer, Span};
+use super::outcomes::require_datums;
 use super::progress::Progress;
 use super::shared::is_shared;
 use super::{Api, Origin};
@@ -39,6 +40,9 @@ pub async fn take_turns(State(api): State<Arc<Api>>, mut request: Request, next:
     let route =
         request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str).to_owned();
     let (route, origin) = (route.as_str(), request.extensions().get::<Origin>().copied());
+    let mut named = request.uri().path().split(['/', '.']).filter_map(|it| it.parse().ok());
+    let reach = named.find(|it| api.archives.contains_key(it));
+    reach.iter().try_for_each(|it| require_datums(&api.archives[it], route))?;
     let progress = request.extensions().get::<Progress>();
     let Some((progress, origin)) =
         progress.filter(|_| !PROMPT_ROUTES.contains(&route)).cloned().zip(origin)
@@ -48,8 +52,6 @@ pub async fn take_turns(State(api): State<Arc<Api>>, mut request: Request, next:
     let span = Query::<Span>::try_from_uri(request.uri()).ok().and_then(|it| it.epochs().ok());
     let is_short = span.is_some_and(|it| it.end() - it.start() < SHORT_SPAN_EPOCHS);
     let is_few_outcomes = is_short && route == "/v1/reaches/{reach}/epochs";
-    let mut named = request.uri().path().split(['/', '.']).filter_map(|it| it.parse().ok());
-    let reach = named.find(|it| api.archives.contains_key(it));
     let queue = api.queues.of((route.into(), is_short), reach);
     progress.move_to_bulk(queue.clone(), !queue.gives_shared_answers.load(Relaxed)).await;
     request.extensions_mut().insert(api.shared.clone());

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{ReportEventJson, text};
 
+/// On `/v1/reaches/{reach}/reports/held`: a number that changes whenever a witness may have gained old reports.
+pub const EDITION_HEADER: &str = "basin-edition";
+
 /// A place in a witness's log of late reports. The default is its start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]

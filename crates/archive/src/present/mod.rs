@@ -253,6 +253,7 @@ impl Archive {
                 None => {}
             }
             is_confirmed |= confirmed.is_some();
+            confirmed.iter().for_each(|_| self.trust_its_rosters());
             rounds.is_in_touch.store(is_confirmed, Release);
             let doubts =
                 |epoch| confirmed.iter().any(|it| !it.is_complete && epoch < it.first_open);

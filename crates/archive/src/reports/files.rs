@@ -18,13 +18,14 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use basin_reading::{Epoch, MAX_STATIONS, NodeKey, Roster, Scale, Signature, SignedReport};
+use rand_core::{OsRng, RngCore};
 
 use super::SPARE_REPORT_EPOCHS;
 use super::vouchers::Vouchers;
 use crate::blocks::write_at;
 use crate::durable::{self, PUBLIC_MODE};
 use crate::store::files::{at, list, path, write_again};
-use crate::{StoreError, lock};
+use crate::{StoreError, lock, saved};
 
 /// An hour at the usual period. Old reports are deleted a file at a time.
 const FILE_EPOCHS: u64 = 720;
@@ -35,6 +36,8 @@ const SEAT_BYTES: u64 = FILE_EPOCHS * ENTRY_BYTES as u64;
 const REPORTS: &str = ".reports";
 /// Reports leave so much of the disk to the readings, or a twentieth of a small disk.
 const RESERVE_BYTES: u64 = 1 << 30;
+/// Likewise so many of its inodes, or a twentieth.
+const RESERVE_INODES: u64 = 1 << 16;
 
 /// What has been found out about a file. An empty file beside it keeps that across restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,7 +76,9 @@ pub struct ReportFiles {
     /// Those that an earlier run left, and that this one has not synced. The same may hold of them.
     inherited: Mutex<BTreeSet<u64>>,
     pub(super) vouchers: Vouchers,
-    writing: Mutex<()>,
+    /// Held for each change. It guards the file that [`ReportFiles::write_for_good`] has left open.
+    writing: Mutex<Option<(u64, File)>>,
+    edition: AtomicU64,
 }
 
 impl ReportFiles {
@@ -91,6 +96,7 @@ impl ReportFiles {
             unsynced: Mutex::default(),
             vouchers: Vouchers::new(dir),
             writing: Mutex::default(),
+            edition: OsRng.next_u64().into(),
             dir: dir.into(),
             seats,
         })
@@ -104,6 +110,16 @@ impl ReportFiles {
         self.end.fetch_max(anew.end.load(SeqCst), SeqCst);
         *lock(&self.numbers) = numbers;
         self.vouchers.save_the_lost()
+    }
+
+    /// Names the old reports that a witness holds. A receipt counts only for the edition that was copied,
+    /// since a start or another witness may bring reports that the relay has never seen.
+    pub fn edition(&self) -> u64 {
+        self.edition.load(SeqCst)
+    }
+
+    pub(super) fn begin_an_edition(&self) {
+        self.edition.store(OsRng.next_u64(), SeqCst);
     }
 
     /// For how many seats this file has places.
@@ -120,7 +136,8 @@ impl ReportFiles {
         if seats <= had {
             return Ok((file, had));
         }
-        let (narrow, mut wide) = (fs::read(path)?, vec![0; seats * SEAT_BYTES as usize]);
+        let (narrow, mut wide) =
+            (saved::bytes(path)?.unwrap_or_default(), vec![0; seats * SEAT_BYTES as usize]);
         for (old, new) in narrow.chunks(had * ENTRY_BYTES).zip(wide.chunks_mut(seats * ENTRY_BYTES))
         {
             new[..old.len()].copy_from_slice(old);
@@ -132,7 +149,7 @@ impl ReportFiles {
     /// What an epoch takes in the newest file.
     pub(super) fn epoch_bytes(&self) -> u64 {
         let newest = lock(&self.numbers).last().map(|it| path(&self.dir, *it, REPORTS));
-        let seats = newest.and_then(|it| self.seats_in(&File::open(it).ok()?).ok());
+        let seats = newest.and_then(|it| self.seats_in(&saved::open(&it).ok()??).ok());
         (seats.unwrap_or(self.seats) * ENTRY_BYTES) as u64
     }
 
@@ -164,19 +181,21 @@ impl ReportFiles {
         epoch < self.end.load(SeqCst)
     }
 
-    pub(super) fn read(&self, epoch: Epoch, roster: &Roster) -> Option<Vec<SignedReport>> {
-        self.may_hold(epoch).then_some(())?;
-        let number = *lock(&self.numbers).get(&(epoch / FILE_EPOCHS))?;
-        let file = File::open(path(&self.dir, number, REPORTS)).ok()?;
-        let entries = entries(&file, self.seats_in(&file).ok()?, epoch);
+    /// After an error, even a bad sector's, nobody may say that the epoch has no more reports.
+    pub(super) fn read(
+        &self,
+        epoch: Epoch,
+        roster: &Roster,
+    ) -> Result<Vec<SignedReport>, StoreError> {
+        if !self.may_hold(epoch) || !self.has_file_of(epoch) {
+            return Ok(Vec::new());
+        }
+        let path = path(&self.dir, epoch / FILE_EPOCHS, REPORTS);
+        let entries = saved::read_part(&path, |file| entries(file, self.seats_in(file)?, epoch))?;
+        let entries = entries.unwrap_or_default();
         let seats = entries.chunks(ENTRY_BYTES).zip(&roster.stations);
-        Some(
-            seats
-                .filter_map(|(entry, station)| {
-                    decode((epoch, roster.annex.scale), station.key, entry)
-                })
-                .collect(),
-        )
+        let of = (epoch, roster.annex.scale);
+        Ok(seats.filter_map(|(entry, station)| decode(of, station.key, entry)).collect())
     }
 
     /// Adds to what the epoch has already.
@@ -186,7 +205,34 @@ impl ReportFiles {
         roster: &Roster,
         reports: &[SignedReport],
     ) -> Result<(), StoreError> {
-        let (_writing, number) = (lock(&self.writing), epoch / FILE_EPOCHS);
+        let _writing = lock(&self.writing);
+        self.write_seats(epoch, roster, reports).map(drop)
+    }
+
+    /// Likewise for reports that a receipt will cover. Their file stays open until it is synced, since Linux
+    /// may forget that it failed to write a file which nobody has open.
+    pub(super) fn write_for_good(
+        &self,
+        epoch: Epoch,
+        roster: &Roster,
+        reports: &[SignedReport],
+    ) -> Result<(), StoreError> {
+        let (mut open, number) = (lock(&self.writing), epoch / FILE_EPOCHS);
+        if let Some((other, _file)) = open.take_if(|(other, _)| *other != number) {
+            self.sync_file(other)?;
+        }
+        *open = Some((number, self.write_seats(epoch, roster, reports)?));
+        Ok(())
+    }
+
+    /// It writes only these reports' own entries, so it needs no read, and can spoil no other.
+    fn write_seats(
+        &self,
+        epoch: Epoch,
+        roster: &Roster,
+        reports: &[SignedReport],
+    ) -> Result<File, StoreError> {
+        let number = epoch / FILE_EPOCHS;
         let path = path(&self.dir, number, REPORTS);
         self.require_room().map_err(at(&self.dir))?;
         let (file, seats) = self.widened(&path, roster.stations.len()).map_err(at(&path))?;
@@ -196,44 +242,59 @@ impl ReportFiles {
         }
         lock(&self.unsynced).insert(number);
         self.end.fetch_max(epoch.saturating_add(1), SeqCst);
-        let mut entries = entries(&file, seats, epoch);
-        for (entry, station) in entries.chunks_mut(ENTRY_BYTES).zip(&roster.stations) {
-            if let Some(report) = reports.iter().find(|it| it.station == station.key) {
-                encode((epoch, roster.annex.scale), report, entry);
+        let seated = Vec::from_iter(roster.stations.iter().enumerate().filter_map(|(seat, it)| {
+            Some((seat, reports.iter().find(|report| report.station == it.key)?))
+        }));
+        let write = || {
+            let start = offset(seats, epoch);
+            for run in seated.chunk_by(|(seat, _), (next, _)| seat + 1 == *next) {
+                let mut entries = vec![0; run.len() * ENTRY_BYTES];
+                for (entry, (_, report)) in entries.chunks_mut(ENTRY_BYTES).zip(run) {
+                    encode((epoch, roster.annex.scale), report, entry);
+                }
+                write_at(&file, &entries, start + (run[0].0 * ENTRY_BYTES) as u64)?;
             }
-        }
-        write_at(&file, &entries, offset(seats, epoch)).map(drop).map_err(at(&path))
+            // The length shows that the file has not been cut off.
+            let end = start + (seats * ENTRY_BYTES) as u64;
+            if file.metadata()?.len() < end { file.set_len(end) } else { Ok(()) }
+        };
+        write().map_err(at(&path))?;
+        Ok(file)
     }
 
     pub(super) fn is_synced(&self) -> bool {
         lock(&self.unsynced).is_empty()
     }
 
-    /// Makes all that was written outlast a power cut. A file counts as doubted until its sync has succeeded.
+    /// Makes all that was written outlast a power cut. A file that fails holds up no other.
     pub(super) fn sync(&self) -> Result<(), StoreError> {
-        let (_writing, unsynced) = (lock(&self.writing), lock(&self.unsynced).clone());
-        for number in unsynced {
-            let path = path(&self.dir, number, REPORTS);
-            let is_sound =
-                !lock(&self.inherited).remove(&number) & lock(&self.doubted).insert(number);
-            let synced = match is_sound {
-                true => File::open(&path).and_then(|it| it.sync_data()),
-                false => write_again(&path),
-            };
-            match synced {
-                // Somebody has deleted it, which must not keep the later files from being synced.
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                synced => synced.and_then(|()| durable::sync_parent(&path)).map_err(at(&path))?,
-            }
-            lock(&self.doubted).remove(&number);
-            lock(&self.unsynced).remove(&number);
+        let (mut open, unsynced) = (lock(&self.writing), lock(&self.unsynced).clone());
+        let results = Vec::from_iter(unsynced.into_iter().map(|number| self.sync_file(number)));
+        *open = None;
+        results.into_iter().collect()
+    }
+
+    /// A file counts as doubted until its sync has succeeded.
+    fn sync_file(&self, number: u64) -> Result<(), StoreError> {
+        let path = path(&self.dir, number, REPORTS);
+        let is_sound = !lock(&self.inherited).remove(&number) & lock(&self.doubted).insert(number);
+        // Somebody may have deleted it.
+        if let Some(file) = saved::open(&path)? {
+            let synced = if is_sound { file.sync_data() } else { write_again(&path) };
+            synced.and_then(|()| durable::sync_parent(&path)).map_err(at(&path))?;
         }
+        lock(&self.doubted).remove(&number);
+        lock(&self.unsynced).remove(&number);
         Ok(())
     }
 
     /// A relay serves no reading that it cannot write, so reports must not be what fills its disk.
     pub(super) fn room_bytes(&self) -> io::Result<u64> {
         let disk = rustix::fs::statvfs(&self.dir)?;
+        // A file system that makes its inodes as it needs them says that it has none at all.
+        if disk.f_favail < RESERVE_INODES.min(disk.f_files / 20) {
+            return Ok(0);
+        }
         let reserve_bytes = RESERVE_BYTES.min(disk.f_blocks / 20 * disk.f_frsize);
         Ok(disk.f_bavail.saturating_mul(disk.f_frsize).saturating_sub(reserve_bytes))
     }
@@ -246,19 +307,19 @@ impl ReportFiles {
     }
 
     /// Whether that is known of the file that holds this epoch.
-    pub fn is(&self, finding: Finding, epoch: Epoch) -> bool {
+    pub fn is(&self, finding: Finding, epoch: Epoch) -> Result<bool, StoreError> {
         let path = |extension| path(&self.dir, epoch / FILE_EPOCHS, extension);
         let full_bytes = self.seats as u64 * SEAT_BYTES;
         let is_full = || {
             fs::metadata(path(REPORTS))
                 .is_ok_and(|it| it.len() >= full_bytes && it.len().is_multiple_of(SEAT_BYTES))
         };
-        path(finding.extension()).exists() && (finding != Finding::Whole || is_full())
+        Ok(saved::exists(&path(finding.extension()))? && (finding != Finding::Whole || is_full()))
     }
 
     /// Notes it durably, of the file that holds this epoch.
     pub fn note(&self, finding: Finding, epoch: Epoch) -> Result<(), StoreError> {
-        if self.is(finding, epoch) {
+        if self.is(finding, epoch)? {
             return Ok(());
         }
         self.sync()?;
@@ -298,11 +359,12 @@ fn offset(seats: usize, epoch: Epoch) -> u64 {
     epoch % FILE_EPOCHS * (seats * ENTRY_BYTES) as u64
 }
 
-/// An epoch's entries. Those that cannot be read stay zeros.
-fn entries(file: &File, seats: usize, epoch: Epoch) -> Vec<u8> {
-    let mut entries = vec![0; seats * ENTRY_BYTES];
-    file.read_exact_at(&mut entries, offset(seats, epoch)).ok();
-    entries
+/// An epoch's entries. Those beyond the end of the file are zeros.
+fn entries(file: &File, seats: usize, epoch: Epoch) -> io::Result<Vec<u8>> {
+    let (mut entries, start) = (vec![0; seats * ENTRY_BYTES], offset(seats, epoch));
+    let present = file.metadata()?.len().saturating_sub(start).min(entries.len() as u64);
+    file.read_exact_at(&mut entries[..present as usize], start)?;
+    Ok(entries)
 }
 
 fn checksum((epoch, scale): (Epoch, Scale), station: NodeKey, body: &[u8]) -> [u8; 4] {

@@ -4,6 +4,7 @@
 //! witness also appends them to a log, which each relay reads from where it has stopped. A station forgets
 //! its reports once they are in that log, so the log is synced.
 
+use std::io;
 use std::path::Path;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -14,7 +15,7 @@ use basin_reading::{Epoch, NodeKey, Signature, SignedReport};
 use super::ReportFiles;
 use crate::store::files::{at, list, path};
 use crate::store::lines;
-use crate::{Archive, StoreError, durable, lock, now_ms};
+use crate::{Archive, StoreError, durable, lock, now_ms, saved};
 
 const EXTENSION: &str = ".late";
 /// So that a file fits one answer.
@@ -41,12 +42,12 @@ impl LateLog {
     fn append(&self, dir: &Path, reports: &[(Epoch, SignedReport)]) -> Result<(), StoreError> {
         let mut open = lock(&self.open);
         let has_room = |(number, count): &(u64, usize)| {
-            count + reports.len() <= FILE_REPORTS && path(dir, *number, EXTENSION).exists()
+            count + reports.len() <= FILE_REPORTS
+                && saved::exists(&path(dir, *number, EXTENSION)).is_ok_and(|it| it)
         };
-        // A file's number is the time of its making, unless the clock has gone back.
         let (number, count) = match open.take().filter(has_room) {
             Some(open) => open,
-            None => (list(dir, EXTENSION)?.last().map_or(0, |it| it + 1).max(now_ms()), 0),
+            None => (next_number(dir)?, 0),
         };
         let line =
             |(epoch, it): &(Epoch, SignedReport)| (*epoch, (it.station, it.level_mm, it.signature));
@@ -95,15 +96,19 @@ impl Archive {
 
     /// The reports after the cursor, up to the end of one file. A cursor whose file is gone, as after a lost
     /// disk, counts from the start of the log.
-    pub fn late_reports(&self, cursor: LateCursor) -> Result<LateReportsJson, StoreError> {
+    ///
+    /// A relay never asks again for what the cursor has passed. So until the witness has caught up, the cursor
+    /// stops at a report whose author is not in the roster that the witness has for its epoch. `None` if no
+    /// other comes before that, since an empty answer would be the end of the log.
+    pub fn late_reports(&self, cursor: LateCursor) -> Result<Option<LateReportsJson>, StoreError> {
         let generation = self.roster_at(Epoch::MAX).map_or(0, |it| it.generation);
         let mut answer = LateReportsJson { generation, next: cursor, reports: Vec::new() };
-        let Some(dir) = self.report_files().map(ReportFiles::dir) else { return Ok(answer) };
-        let numbers = list(dir, EXTENSION)?;
+        let Some(dir) = self.report_files().map(ReportFiles::dir) else { return Ok(Some(answer)) };
+        let (numbers, has_all_rosters) = (numbers(dir)?, self.is_current());
         let first = numbers.iter().position(|it| *it == cursor.file).unwrap_or(0);
         for &file in &numbers[first..] {
-            let path = path(dir, file, EXTENSION);
-            let lines = lines::read::<Line>(&path, |_| true).map_err(at(&path))?;
+            let bytes = saved::bytes(&path(dir, file, EXTENSION))?.unwrap_or_default();
+            let lines = lines::records_in::<Line>(&bytes, |_| true);
             let skipped = if file == cursor.file { cursor.skip } else { 0 };
             answer.next = LateCursor { file, skip: lines.len() };
             let named = |(epoch, (station, level_mm, signature)): (Epoch, Line)| {
@@ -115,13 +120,34 @@ impl Archive {
                     report: ReportJson::new(member, &report, roster.annex.scale),
                 })
             };
-            answer.reports.extend(lines.into_iter().skip(skipped).filter_map(named));
+            for (place, line) in lines.into_iter().enumerate().skip(skipped) {
+                match named(line) {
+                    Some(report) => answer.reports.push(report),
+                    None if has_all_rosters => {}
+                    None => {
+                        answer.next = LateCursor { file, skip: place };
+                        return Ok(Some(answer).filter(|it| !it.reports.is_empty()));
+                    }
+                }
+            }
             if !answer.reports.is_empty() {
                 break;
             }
         }
-        Ok(answer)
+        Ok(Some(answer))
     }
+}
+
+/// The numbers of the log's files, in order. The greatest number of all is never given to one.
+fn numbers(dir: &Path) -> Result<Vec<u64>, StoreError> {
+    Ok(list(dir, EXTENSION)?.into_iter().filter(|it| *it < u64::MAX).collect())
+}
+
+/// A file's number is the time of its making, unless the clock has gone back.
+fn next_number(dir: &Path) -> Result<u64, StoreError> {
+    let last = numbers(dir)?.pop().unwrap_or(0);
+    let no_room = || at(&path(dir, last, EXTENSION))(io::Error::other("no number follows this"));
+    Some((last + 1).max(now_ms())).filter(|it| *it < u64::MAX).ok_or_else(no_room)
 }
 
 /// Deletes the log's files whose numbers are lower.

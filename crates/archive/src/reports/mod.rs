@@ -29,6 +29,8 @@ pub const RECENT_REPORT_EPOCHS: u64 = 24;
 pub(crate) struct Reports {
     recent: Mutex<BTreeMap<Epoch, Recent>>,
     files: OnceLock<(ReportFiles, Keeper)>,
+    /// At a witness: the charter's seats, for which its files are opened.
+    spare_seats: OnceLock<usize>,
     known_scale: scale::KnownScale,
     late: late::LateLog,
     /// Apart from the archive's other changes, which wake every subscriber.
@@ -117,13 +119,19 @@ impl Archive {
         if lock(&self.held_reports().recent).contains_key(&epoch) {
             self.publish_reports(epoch, reports);
         }
-        self.write_reports(epoch, reports).inspect(|()| self.note_gains([epoch]))
+        let written =
+            match self.report_files().filter(|_| self.is_a_relays()).zip(self.roster_at(epoch)) {
+                Some((files, roster)) => files.write_for_good(epoch, &roster, reports),
+                None => self.write_reports(epoch, reports),
+            };
+        written.inspect(|()| self.note_gains([epoch]))
     }
 
     /// Whether [`Archive::save_reports_in_turn`] may have work, or late reports wait. It never waits for the disk.
     pub fn has_reports_to_save(&self) -> bool {
         let (held, place) = (self.held_reports(), self.report_files().zip(self.voucher()));
         place.is_some_and(|(files, voucher)| !files.vouchers.has(&voucher))
+            || self.lacks_its_report_files()
             || !held.late.is_saved()
             || self.open_turn().is_some()
                 && lock(&held.recent).values().any(|it| it.saved < it.reports.len())
@@ -198,13 +206,24 @@ impl Archive {
         self.roster_at(epoch).map(|it| it.annex.scale).unwrap_or_default()
     }
 
-    /// At most one of each station.
+    /// At most one of each station, and none if their file cannot be read. So it may show that a report
+    /// exists, and never that there is no other. [`Archive::all_reports`] shows both.
     pub fn reports(&self, epoch: Epoch) -> Vec<SignedReport> {
+        self.all_reports(epoch).unwrap_or_default()
+    }
+
+    /// All that it holds of the epoch.
+    pub fn all_reports(&self, epoch: Epoch) -> Result<Vec<SignedReport>, StoreError> {
         let scale = self.scale_at(epoch);
         let on_scale = |it: &Recent| (it.scale == scale).then(|| it.reports.clone());
         let recent = lock(&self.held_reports().recent).get(&epoch).and_then(on_scale);
-        let saved = || self.report_files()?.read(epoch, &*self.roster_at(epoch)?);
-        recent.or_else(saved).unwrap_or_default()
+        recent.map_or_else(|| self.saved_reports(epoch), Ok)
+    }
+
+    /// Only those that are in the files.
+    pub fn saved_reports(&self, epoch: Epoch) -> Result<Vec<SignedReport>, StoreError> {
+        let place = self.report_files().zip(self.roster_at(epoch));
+        place.map_or(Ok(Vec::new()), |(files, roster)| files.read(epoch, &roster))
     }
 
     /// `None` without enough reports, and on any server but a relay.

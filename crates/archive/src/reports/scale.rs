@@ -59,6 +59,12 @@ impl Archive {
         let (archive, mut changes) = (self.clone(), self.changes());
         async move {
             loop {
+                while archive.lacks_rosters() {
+                    match has_all_rosters().await {
+                        true => archive.trust_its_rosters(),
+                        false => sleep(RETRY).await,
+                    }
+                }
                 let reader = archive.clone();
                 let in_doubt = match archive.is_the_news_in_memory() {
                     true => Ok(reader.latest_in_doubt()),

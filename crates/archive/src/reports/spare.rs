@@ -17,20 +17,34 @@ const DAY_MS: u64 = 86_400_000;
 const HISTORY_BYTES_PER_EPOCH: u64 = 100;
 
 impl Archive {
-    /// A witness works on without them, if their directory cannot be opened.
+    /// A witness works on without them while their directory cannot be opened. Each save tries that again.
     pub fn keep_spare_reports(&self, seats: usize) {
-        if let Err(error) =
-            self.open_report_files(&self.dir().join("reports"), seats, Keeper::Witness)
-        {
+        self.held_reports().spare_seats.get_or_init(|| seats);
+        if let Err(error) = self.open_spare_reports() {
             tracing::warn!(reach = %self.reach(), %error, "no reports are kept for relays that are away");
         }
     }
 
+    fn open_spare_reports(&self) -> Result<(), StoreError> {
+        match self.held_reports().spare_seats.get().filter(|_| self.lacks_its_report_files()) {
+            Some(seats) => {
+                self.open_report_files(&self.dir().join("reports"), *seats, Keeper::Witness)
+            }
+            None => Ok(()),
+        }
+    }
+
     pub fn has_spare_reports(&self) -> bool {
-        self.report_files().is_some() && !self.is_a_relays()
+        self.held_reports().spare_seats.get().is_some()
+    }
+
+    /// Whether it is a witness's that has yet to open them, and so cannot say which reports it holds.
+    pub fn lacks_its_report_files(&self) -> bool {
+        self.has_spare_reports() && self.report_files().is_none()
     }
 
     pub fn save_spare_reports(&self) -> Result<(), StoreError> {
+        self.open_spare_reports()?;
         let late = self.report_files().map_or(Ok(()), |files| self.save_late_reports(files));
         self.save_reports_in_turn().and(late)
     }
@@ -39,6 +53,15 @@ impl Archive {
     fn age_of(&self, epoch: Epoch) -> u64 {
         let now = self.newest(0..=Epoch::MAX).unwrap_or(0).min(self.schedule().epoch_at(now_ms()));
         now.saturating_sub(epoch)
+    }
+
+    /// Voids the receipts so far, if a relay may have signed for this epoch without the reports just added.
+    pub fn note_added_reports(&self, epoch: Epoch) {
+        if let Some(files) = self.report_files().filter(|_| self.has_spare_reports())
+            && !self.is_spare(epoch)
+        {
+            files.begin_an_edition();
+        }
     }
 
     /// Whether this epoch's reports stay, whatever the relays have.
@@ -56,9 +79,11 @@ impl Archive {
         self.has_spare_reports() && self.age_of_the_oldest_reports() > SPARE_REPORT_EPOCHS * 9 / 8
     }
 
-    /// The caller has verified that every relay has copied so much.
-    pub fn delete_copied_reports(&self, copied: Copied) -> Result<(), StoreError> {
-        let Some(files) = self.report_files() else { return Ok(()) };
+    /// The caller has verified that every relay has copied so much of this edition.
+    pub fn delete_copied_reports(&self, edition: u64, copied: Copied) -> Result<(), StoreError> {
+        let Some(files) = self.report_files().filter(|it| it.edition() == edition) else {
+            return Ok(());
+        };
         let is_copied = |last: Epoch| last < copied.before_epoch && !self.is_spare(last);
         let mut old = files.spans().into_iter().filter(|it| is_copied(*it.end()));
         old.try_for_each(|it| files.delete(*it.start()))?;

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock};
-use std::{fs, io};
 
 use basin_api::wire::VoucherJson;
 use basin_reading::{Epoch, GroupKey, SignedVoucher};
 
 use crate::durable::{self, PUBLIC_MODE};
-use crate::store::files::{self, at, may_pass};
+use crate::saved::{self, Fault, Saved};
+use crate::store::files::{self, at};
 use crate::{StoreError, lock};
 
 const EXTENSION: &str = ".voucher";
@@ -20,50 +20,48 @@ pub(super) struct Vouchers {
     dir: PathBuf,
     /// Read once the key is known. A file that the key has not signed counts as lost.
     held: OnceLock<Mutex<ByDate>>,
+    unread: Mutex<Vec<PathBuf>>,
     writing: Mutex<()>,
 }
 
 impl Vouchers {
     pub fn new(dir: &Path) -> Self {
-        Self { dir: dir.into(), held: OnceLock::new(), writing: Mutex::default() }
-    }
-
-    /// After an error, the next call reads the files again.
-    fn held(&self, key: &GroupKey) -> io::Result<&Mutex<ByDate>> {
-        match self.held.get() {
-            Some(held) => Ok(held),
-            None => self.read_all(key).map(|all| self.held.get_or_init(|| all.into())),
+        Self {
+            dir: dir.into(),
+            held: OnceLock::new(),
+            unread: Mutex::default(),
+            writing: Mutex::default(),
         }
     }
 
-    fn read_all(&self, key: &GroupKey) -> io::Result<ByDate> {
-        let mut all = ByDate::new();
-        for entry in fs::read_dir(&self.dir)? {
-            let path = entry?.path();
-            if path.to_string_lossy().ends_with(EXTENSION) {
-                match self.read(&path, key)? {
-                    Some(signed) => _ = all.insert(signed.voucher.from_epoch, signed.into()),
-                    None => tracing::warn!(
-                        path = %path.display(),
-                        "a voucher is damaged or unreadable: peers are asked for it"
-                    ),
-                }
-            }
+    /// Each call tries again to read what could not be read, and one such file withholds no other.
+    fn held(&self, key: &GroupKey) -> Result<&Mutex<ByDate>, Fault> {
+        if self.held.get().is_none() {
+            let mut paths = saved::list_own(&self.dir)?;
+            paths.retain(|it| it.to_string_lossy().ends_with(EXTENSION));
+            self.held.get_or_init(|| {
+                *lock(&self.unread) = paths;
+                Mutex::default()
+            });
         }
-        Ok(all)
+        let held = self.held.get_or_init(Mutex::default);
+        lock(&self.unread).retain(|path| {
+            let Ok(found) = self.read(path, key).or_set_aside() else { return true };
+            if let Some(signed) = found {
+                lock(held).entry(signed.voucher.from_epoch).or_insert_with(|| signed.into());
+            }
+            false
+        });
+        Ok(held)
     }
 
-    /// `None` unless the file holds a genuine voucher of the date in its name.
-    fn read(&self, path: &Path, key: &GroupKey) -> io::Result<Option<SignedVoucher>> {
-        let bytes = match fs::read(path) {
-            // One file that this user may not read must not withhold the others for good.
-            Err(error) if may_pass(&error) && error.kind() != io::ErrorKind::PermissionDenied => {
-                return Err(error);
-            }
-            bytes => bytes.unwrap_or_default(),
-        };
-        let signed = serde_json::from_slice::<VoucherJson>(&bytes).ok().map(SignedVoucher::from);
-        Ok(signed.filter(|it| self.path(it.voucher.from_epoch) == path && it.verify(key).is_ok()))
+    fn read(&self, path: &Path, key: &GroupKey) -> Saved<SignedVoucher> {
+        saved::read(path, |bytes| {
+            let signed = serde_json::from_slice::<VoucherJson>(bytes).ok().map(SignedVoucher::from);
+            signed
+                .filter(|it| self.path(it.voucher.from_epoch) == path && it.verify(key).is_ok())
+                .ok_or("it is no genuine voucher of the date in its name")
+        })
     }
 
     fn path(&self, from_epoch: Epoch) -> PathBuf {
@@ -73,7 +71,7 @@ impl Vouchers {
     /// Keeps a verified voucher, unless it has one of that date which is as new.
     pub fn keep(&self, key: &GroupKey, signed: Arc<SignedVoucher>) -> Result<(), StoreError> {
         let (_writing, from_epoch) = (lock(&self.writing), signed.voucher.from_epoch);
-        let held = self.held(key).map_err(at(&self.dir))?;
+        let held = self.held(key)?;
         if self.at(key, from_epoch).is_none_or(|it| signed.voucher.replaces(&it.voucher)) {
             self.save(&signed)?;
             lock(held).insert(from_epoch, signed);
@@ -90,7 +88,7 @@ impl Vouchers {
     /// Writes those again whose files are gone.
     pub fn save_the_lost(&self) -> Result<(), StoreError> {
         let (_writing, held) = (lock(&self.writing), self.held.get().map(|it| lock(it).clone()));
-        let is_lost = |from_epoch| !self.path(from_epoch).exists();
+        let is_lost = |from_epoch| saved::exists(&self.path(from_epoch)).is_ok_and(|it| !it);
         held.iter().flatten().filter(|it| is_lost(*it.0)).try_for_each(|it| self.save(it.1))
     }
 

@@ -8,11 +8,10 @@ use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
 use std::thread::Builder;
 
-use rustix::io::Errno;
-
 use super::StoreError;
 use crate::blocks::BLOCK_BYTES;
 pub use crate::durable::sync_parent;
+use crate::saved;
 
 const VERSION_PREFIX: &str = "v2-";
 /// The same contents, but that no page lists undecided epochs, which that version would take for missed.
@@ -22,10 +21,9 @@ pub fn at(path: &Path) -> impl FnOnce(io::Error) -> StoreError {
     move |error| StoreError::Io { path: path.to_owned(), error }
 }
 
-/// Whether this error says nothing of the file. Any other, such as a bad sector's, is damage.
+/// Whether this error says nothing of the file. A bad sector's is damage, and so is an early end.
 pub fn may_pass(error: &io::Error) -> bool {
-    let passing = [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::AGAIN, Errno::ACCESS];
-    Errno::from_io_error(error).is_some_and(|it| passing.contains(&it))
+    error.raw_os_error().is_some() && !saved::is_a_bad_sector(error)
 }
 
 pub fn path(dir: &Path, number: u64, extension: &str) -> PathBuf {
@@ -39,20 +37,16 @@ pub fn summary_path(dir: &Path, name: &str) -> PathBuf {
 /// Gives the files of the version before their new names. It refuses an archive that holds a file of any
 /// other version, and then writes nothing, so an owner calls it before it marks the directory as its own.
 pub fn upgrade_format(dir: &Path) -> Result<(), StoreError> {
-    if !dir.is_dir() {
-        return Ok(());
-    }
-    let mut renamings = Vec::new();
-    for entry in fs::read_dir(dir).map_err(at(dir))? {
-        let entry = entry.map_err(at(dir))?;
-        let name = entry.file_name().to_string_lossy().into_owned();
+    let (paths, mut renamings) = (saved::list(dir)?, Vec::new());
+    for old in &paths {
+        let name = old.file_name().unwrap_or_default().to_string_lossy();
         let version = name.strip_prefix('v').and_then(|it| it.split_once('-'));
         let has_a_version = version.is_some_and(|(digits, _)| digits.parse::<u32>().is_ok());
         if has_a_version && !name.starts_with(VERSION_PREFIX) {
             let rest = name.strip_prefix(EARLIER_PREFIX);
             let new = rest.map(|rest| dir.join(format!("{VERSION_PREFIX}{rest}")));
-            let free = new.filter(|new| !new.exists());
-            renamings.push((entry.path(), free.ok_or(StoreError::UnknownFormat(entry.path()))?));
+            let free = new.filter(|new| !paths.contains(new));
+            renamings.push((old, free.ok_or(StoreError::UnknownFormat(old.clone()))?));
         }
     }
     // After a crash the next start renames the rest.
@@ -63,11 +57,10 @@ pub fn upgrade_format(dir: &Path) -> Result<(), StoreError> {
 /// The numbers of the files with this extension, in order.
 pub fn list(dir: &Path, extension: &str) -> Result<Vec<u64>, StoreError> {
     let mut numbers = Vec::new();
-    for entry in fs::read_dir(dir).map_err(at(dir))? {
-        let entry = entry.map_err(at(dir))?;
-        if let Some(stem) = entry.file_name().to_str().and_then(|it| it.strip_suffix(extension)) {
+    for path in saved::list_own(dir)? {
+        if let Some(stem) = path.file_name().and_then(|it| it.to_str()?.strip_suffix(extension)) {
             let number = stem.strip_prefix(VERSION_PREFIX).and_then(|digits| digits.parse().ok());
-            numbers.push(number.ok_or(StoreError::UnknownFormat(entry.path()))?);
+            numbers.push(number.ok_or(StoreError::UnknownFormat(path.clone()))?);
         }
     }
     numbers.sort_unstable();
@@ -75,7 +68,7 @@ pub fn list(dir: &Path, extension: &str) -> Result<Vec<u64>, StoreError> {
 }
 
 pub fn create_dir_durably(dir: &Path) -> io::Result<()> {
-    if dir.is_dir() {
+    if saved::exists(dir)? {
         return Ok(());
     }
     create_dir_durably(parent(dir))?;
@@ -111,6 +104,7 @@ pub fn write_all_again(paths: impl Iterator<Item = PathBuf>) -> Result<(), Store
 /// Makes durable whatever a file seems to hold. A sync alone would not: after one has failed, Linux may
 /// go on showing bytes that the disk lacks, and call them written. The same bytes go to the same
 /// places, so a crash meanwhile spoils nothing.
+#[expect(clippy::disallowed_methods, reason = "every error is passed on")]
 pub fn write_again(path: &Path) -> io::Result<()> {
     let (file, mut blocks) = (File::open(path)?, Vec::new());
     for at in (0..file.metadata()?.len()).step_by(BLOCK_BYTES) {
@@ -137,10 +131,10 @@ fn parent(path: &Path) -> &Path {
 }
 
 /// A whole file, with line ends in place of each block that cannot be read.
+#[expect(clippy::disallowed_methods, reason = "every error but a bad sector is passed on")]
 pub fn read_all_that_can_be(path: &Path) -> io::Result<Vec<u8>> {
     fs::read(path).or_else(|error| {
-        // A file that was lacking may have been made since, which is no damage.
-        if may_pass(&error) || error.kind() == io::ErrorKind::NotFound {
+        if may_pass(&error) {
             return Err(error);
         }
         let file = File::open(path)?;
@@ -165,6 +159,8 @@ fn salvage(length: usize, read: impl Fn(&mut [u8], u64) -> io::Result<()>) -> io
 
 #[cfg(test)]
 mod tests {
+    use rustix::io::Errno;
+
     use super::*;
 
     #[test]

@@ -41,11 +41,18 @@ pub fn read<T: DeserializeOwned>(
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         bytes => bytes?,
     };
+    Ok(records_in(&bytes, is_wanted))
+}
+
+pub fn records_in<T: DeserializeOwned>(
+    bytes: &[u8],
+    is_wanted: impl Fn(Epoch) -> bool,
+) -> Vec<(Epoch, T)> {
     let record = |line: &str| {
         let (epoch, record) = line.split_once(' ')?;
         Some((epoch.parse().ok().filter(|&epoch| is_wanted(epoch))?, decode(record)?))
     };
-    Ok(String::from_utf8_lossy(&bytes).split('\n').filter_map(record).collect())
+    String::from_utf8_lossy(bytes).split('\n').filter_map(record).collect()
 }
 
 fn decode<T: DeserializeOwned>(record: &str) -> Option<T> {

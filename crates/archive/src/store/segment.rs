@@ -17,6 +17,7 @@ use basin_reading::{Epoch, Outcome, ReachId, Signature};
 
 use super::files;
 use crate::blocks::write_at;
+use crate::saved;
 
 const BODY_BYTES: usize = 1 + 4 + 64;
 const SLOT_BYTES: usize = BODY_BYTES + 4;
@@ -104,10 +105,7 @@ impl Segment {
 
     /// A file that has been deleted needs no sync.
     pub fn sync(&self) -> io::Result<()> {
-        match File::open(&self.path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            file => file?.sync_data(),
-        }
+        saved::open(&self.path)?.map_or(Ok(()), |file| file.sync_data())
     }
 
     /// Returns once these epochs, all of this segment, have no outcome on the disk.
@@ -121,6 +119,7 @@ impl Segment {
 
     /// One entry for each of the epochs, which are all of this segment. What is damaged, cut off
     /// or gone is `None`.
+    #[expect(clippy::disallowed_methods, reason = "the caller tells a bad sector by its number")]
     pub fn read(&self, epochs: RangeInclusive<Epoch>) -> io::Result<Vec<Option<Outcome>>> {
         let start = offset_of(*epochs.start());
         let mut bytes = vec![0; (offset_of(*epochs.end()) - start) as usize + SLOT_BYTES];

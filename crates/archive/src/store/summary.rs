@@ -10,6 +10,7 @@ use super::StoreError;
 use super::files::write_all_again;
 use super::runs::Runs;
 use crate::blocks::write_at;
+use crate::saved::{self, Saved};
 
 pub struct Summary {
     path: PathBuf,
@@ -29,7 +30,12 @@ impl Summary {
         (checked, least_bytes): (usize, u64),
         mut load: impl FnMut(u64, bool) -> Result<bool, StoreError>,
     ) -> Result<Self, StoreError> {
-        let before = fs::read(&path).ok().and_then(|bytes| decode(&bytes)).unwrap_or_default();
+        let before = match saved::read(&path, |bytes| decode(bytes).ok_or("its checksum is wrong"))
+        {
+            Saved::Found(full) => full,
+            // The files themselves say the same.
+            Saved::Missing | Saved::Damaged(_) | Saved::Unreadable(_) => Runs::default(),
+        };
         let saved_at = fs::metadata(&path).and_then(|it| it.modified()).ok();
         let mut is_outdated = false;
         let mut summary = Self { path, full: Runs::default() };

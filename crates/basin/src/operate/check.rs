@@ -16,6 +16,7 @@ use basin_node::{
 };
 use basin_protocol::roster::Rosters;
 use basin_reading::{NodeKey, ReachId};
+use basin_relay::receipts;
 use clap::ValueEnum;
 use toml::Table;
 
@@ -192,6 +193,11 @@ impl Findings {
                     .into(),
             );
         }
+        let keys = self.of("relays", receipts::listed_keys(&config.identity)).unwrap_or_default();
+        for relay in config.relays.iter().filter(|it| !keys.contains_key(*it)) {
+            let advice = receipts::advice(&config.identity, relay);
+            self.notes.push(format!("this witness deletes no old reports until you {advice}"));
+        }
         self.node(config.home(), "charters", &config.charters, Some(config));
     }
 
@@ -207,7 +213,7 @@ impl Findings {
         for mut rosters in self.charters(key, charters).0 {
             self.of(key, home.check_charter(&rosters));
             let pin = pin_path(home.identity, rosters.charter().reach);
-            add_kept_rosters(&mut rosters, &pin);
+            self.of(key, add_kept_rosters(&mut rosters, &pin));
             own.iter().for_each(|own| self.membership(home.name, own, &rosters, witness));
         }
     }
@@ -260,6 +266,11 @@ impl Findings {
         config.listen.iter().for_each(|it| self.address("listen", it));
         self.of("data_dir", check_dir(&config.data_dir));
         self.of("pin_dir", check_dir(&config.pin_dir));
+        let key = receipts::key_path(&config.pin_dir);
+        // A relay that cannot use its key still serves, and logs why.
+        let key = load_identity(&key).map(|it| it.key());
+        self.notes
+            .extend(key.map(|it| format!("witnesses know this relay's receipts by the key {it}")));
         let (sound, reaches) = self.charters("charters", &config.charters);
         for reach in &reaches {
             self.of("pin_dir", load_pin(&config.pin_dir.join(format!("{reach}.pem"))));

@@ -305,8 +305,8 @@ pub async fn phase_of(rosters: &Rosters, others: &[String]) -> ReachPhase {
 pub fn load_at_site(dir: &Path, charter: &Path) -> Result<Rosters> {
     let mut known = CharterFile::load_rosters(charter)?;
     let id = known.charter().reach;
-    add_kept_rosters(&mut known, &pin_path(&dir.join("identity.key"), id));
-    add_kept_rosters(&mut known, &dir.join(format!("pins/{id}.pem")));
+    add_kept_rosters(&mut known, &pin_path(&dir.join("identity.key"), id))?;
+    add_kept_rosters(&mut known, &dir.join(format!("pins/{id}.pem")))?;
     Ok(known)
 }
 

@@ -9,14 +9,15 @@
 //! They are all that one release knows of another.
 
 use std::convert::Infallible;
+use std::env;
 use std::ffi::OsStr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
-use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
+use basin_archive::saved::{self, Saved};
 use basin_node::{Versions, files};
 use tracing::{info, warn};
 
@@ -46,13 +47,13 @@ impl Programs {
     /// Becomes the program of the version that the node spoke last, unless this is that program. It
     /// comes before the configuration is read, and before any data is migrated.
     pub async fn resume(&self) -> Result<()> {
-        if let Some(version) = self.saved_version().filter(|it| *it != OWN) {
+        if let Some(version) = self.saved_version()?.filter(|it| *it != OWN) {
             let Err(why) = self.check_version(version).await.and_then(|()| self.exec(version));
             warn!(
                 "this node spoke version {version} of the wire format, and now speaks {OWN}: {why:#}"
             );
         }
-        if self.dir.exists()
+        if saved::exists(&self.dir).unwrap_or(true)
             && let Err(why) = self.save_version(OWN)
         {
             warn!("this node cannot follow a change of the wire format: {why:#}");
@@ -62,7 +63,7 @@ impl Programs {
 
     /// Refuses if the node runs another installed program, whose data this one must not convert.
     pub async fn check_is_this_one(&self) -> Result<()> {
-        let Some(version) = self.saved_version().filter(|it| *it != OWN) else { return Ok(()) };
+        let Some(version) = self.saved_version()?.filter(|it| *it != OWN) else { return Ok(()) };
         ensure!(
             self.check_version(version).await.is_err(),
             "this node runs {}, which might not read what this program writes. Give that one the command",
@@ -93,15 +94,22 @@ impl Programs {
 
     /// The version that the node runs, if that is an earlier one whose program is installed.
     pub fn earlier_version(&self) -> Option<u8> {
-        self.saved_version().filter(|it| *it < OWN && self.path(*it).exists())
+        self.saved_version().ok()?.filter(|it| *it < OWN && self.path(*it).exists())
     }
 
-    fn saved_version(&self) -> Option<u8> {
-        fs::read_to_string(&self.version_file).ok()?.trim().parse().ok()
+    /// A guess would convert the node's data for good, so a file that cannot be read stops the start.
+    fn saved_version(&self) -> Result<Option<u8>> {
+        let file = saved::read_text(&self.version_file, |text| text.trim().parse());
+        let has_a_choice = || (1..=NEXT).any(|it| it != OWN && self.path(it).exists());
+        let is_damage_harmless = !matches!(file, Saved::Found(_)) && !has_a_choice();
+        if is_damage_harmless { file.unless_damaged() } else { file.whole() }.context(
+            "this node cannot tell which version of the wire format it speaks. Mend the file, or \
+             write the version of the other nodes into it",
+        )
     }
 
     fn save_version(&self, version: u8) -> Result<()> {
-        if self.saved_version() == Some(version) {
+        if self.saved_version()? == Some(version) {
             return Ok(());
         }
         files::replace(&self.version_file, format!("{version}\n").as_bytes(), files::PUBLIC_MODE)

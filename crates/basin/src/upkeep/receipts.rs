@@ -1,9 +1,9 @@
 //! A witness deletes old reports only as far as every relay in its `relays` has signed for them.
 //!
-//! `basin init` tells it each relay's key. It pins any other from that relay's first receipt, so that nobody has
-//! to carry keys about. A relay that is away, or that has another key, makes the witness keep its reports.
+//! It knows each relay's key from a file beside its identity, and never learns one from an answer: whoever gave
+//! the first could then have the only copies deleted. A relay that is away, or whose key is not listed, makes the
+//! witness keep its reports.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::Path;
 use std::time::Duration;
@@ -12,11 +12,11 @@ use anyhow::{Context, Result, ensure};
 use basin_api::client::Client;
 use basin_api::wire::text::Text;
 use basin_api::wire::{Copied, ReceiptJson};
-use basin_node::config::{WitnessConfig, read_toml, write_toml};
+use basin_node::config::WitnessConfig;
 use basin_node::{OpenReach, Upkeep};
 use basin_reading::Nonce;
 use basin_reading::warning::Warning;
-use basin_relay::receipts::{Question, pins_path};
+use basin_relay::receipts::{Question, advice, listed_keys};
 use futures_util::future::join_all;
 use tokio::time::sleep;
 use tracing::warn;
@@ -48,34 +48,33 @@ pub async fn run(client: &Client, upkeep: &Upkeep, config_path: &Path) -> Infall
     }
 }
 
-/// It asks though nothing is old yet, so that it learns the relays' keys at its first start.
 async fn delete_copied(client: &Client, config: &WitnessConfig, reach: &OpenReach) -> Result<()> {
     let (archive, charter) = (reach.archive.clone(), reach.rosters().charter().scope);
-    let question = Question { witness: config.name.clone(), nonce: Nonce(rand::random()) };
+    let edition = archive.report_files().context("it cannot open its reports")?.edition();
+    let (witness, nonce) = (config.name.clone(), Nonce(rand::random()));
+    let question = Question { witness, nonce, edition: Some(edition) };
     let path = question.path(archive.reach());
     let receipts = join_all(config.relays.iter().map(|it| client.get_json(it, &path))).await;
     let check = |(relay, receipt): (&String, Result<ReceiptJson, _>)| {
         let receipt = receipt.with_context(|| format!("the relay {relay} gives no receipt"))?;
         ensure!(question.is_answered_by(charter, &receipt), "the receipt of {relay} is FORGED");
-        require_pinned_key(&pins_path(&config.identity), relay, &receipt).map(|()| receipt.copied)
+        require_listed_key(&config.identity, relay, &receipt).map(|()| receipt.copied)
     };
     let checked = Vec::from_iter(config.relays.iter().zip(receipts).map(check));
     let copied =
         checked.into_iter().collect::<Result<Vec<_>>>()?.into_iter().reduce(Copied::in_common);
     let copied = copied.context("its configuration has no `relays`: list every relay there")?;
-    Ok(tokio::task::spawn_blocking(move || archive.delete_copied_reports(copied)).await??)
+    Ok(tokio::task::spawn_blocking(move || archive.delete_copied_reports(edition, copied))
+        .await??)
 }
 
-fn require_pinned_key(path: &Path, relay: &str, receipt: &ReceiptJson) -> Result<()> {
-    let mut pins: BTreeMap<String, String> =
-        if path.try_exists()? { read_toml(path)? } else { BTreeMap::new() };
-    let Some(pinned) = pins.insert(relay.into(), receipt.relay.to_text()) else {
-        return write_toml(path, &pins);
-    };
+fn require_listed_key(identity: &Path, relay: &str, receipt: &ReceiptJson) -> Result<()> {
+    let (keys, advice) = (listed_keys(identity)?, advice(identity, relay));
+    let listed =
+        keys.get(relay).with_context(|| format!("the relay {relay} has no key here: {advice}"))?;
     ensure!(
-        pinned == pins[relay],
-        "the relay {relay} signs with another key than before. If it has been installed anew, delete its line in {}",
-        path.display()
+        *listed == receipt.relay.to_text(),
+        "the relay {relay} signs with another key than before. If it has been installed anew, {advice}"
     );
     Ok(())
 }

@@ -52,7 +52,7 @@ fn closed_reaches(config: &WitnessConfig) -> Result<Vec<ReachId>> {
     let mut closed = Vec::new();
     for mut rosters in Charters::default().open_new(&config.charters, |_, rosters| Ok(rosters)) {
         let reach = rosters.charter().reach;
-        add_kept_rosters(&mut rosters, &pin_path(&config.identity, reach));
+        add_kept_rosters(&mut rosters, &pin_path(&config.identity, reach))?;
         let last = rosters.newest();
         if !last.is_open() && last.witnesses.iter().any(|it| it.name == config.name) {
             closed.push(reach);

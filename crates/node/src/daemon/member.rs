@@ -11,7 +11,7 @@ use crate::{Home, keys};
 pub(super) fn check(home: Home, own: &NodeKey, rosters: &Rosters) -> Result<()> {
     let (Home { name, identity, .. }, mut rosters) = (home, rosters.clone());
     let pin_path = keys::pin_path(identity, rosters.charter().reach);
-    keys::add_kept_rosters(&mut rosters, &pin_path);
+    keys::add_kept_rosters(&mut rosters, &pin_path)?;
     let Some((_, listed)) = rosters.last_listing(own) else {
         return home.check_is_writable();
     };

@@ -35,7 +35,7 @@ impl Opening {
             Some([_, log]) => {
                 store.pin_copies((log, self.archive.reach()), &self.pin_path, &mut saved)?
             }
-            None => store.pin_mark(&keys::mark_path(&self.pin_path)),
+            None => store.pin_mark(&keys::mark_path(&self.pin_path))?,
         };
         let Self { role, state_dir, pin_path, rosters, archive, identity, .. } = self;
         basin_protocol::saved::check(&saved)
@@ -46,7 +46,7 @@ impl Opening {
         let setup = Setup {
             role,
             charter: Arc::unwrap_or_clone(rosters.charter().shared()),
-            amendments: amendments.chain(keys::load_rosters(&pin_path)).collect(),
+            amendments: amendments.chain(keys::load_rosters(&pin_path)?).collect(),
             identity,
             pinned_key: keys::load_pin(&pin_path)?,
             pinned_mark,

@@ -10,11 +10,13 @@
 //! A file that holds a mark itself is a new witness's, or of data formats up to 9, which kept the locks in a
 //! second file. Both go into the log at the first sync.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
+use basin_archive::saved;
 use basin_protocol::consensus::LOCK_PREFIX;
 use basin_protocol::machine::Label;
 use basin_protocol::statement::decode;
@@ -46,7 +48,7 @@ impl Copies {
         reach: ReachId,
         pin_path: &Path,
     ) -> Result<(Self, Option<Vec<u8>>, Saved)> {
-        let held = MarkFile::open(&keys::mark_path(pin_path)).1;
+        let held = MarkFile::read(&keys::mark_path(pin_path))?;
         let ticket = held.as_deref().and_then(decode_ticket);
         let tag = ticket.map_or_else(|| OsRng.next_u64(), |(_, tag)| tag);
         let (mut section, mut values) = log.section(reach, tag)?;
@@ -56,7 +58,7 @@ impl Copies {
                     let other = shared::read_beside(&identity_of(pin_path), number)?;
                     shared::within(other.values(), &shared::prefix(reach, tag))
                 }
-                (None, Some(mark)) => old_locks(pin_path).chain([(mark_label(), mark)]).collect(),
+                (None, Some(mark)) => old_locks(pin_path)?.chain([(mark_label(), mark)]).collect(),
                 (None, None) => Values::new(),
             };
             values.retain(|label, _| *label == mark_label() || line_of(label).is_some());
@@ -114,7 +116,7 @@ impl Copies {
         }
         if needs_a_ticket {
             let Section { number, tag, .. } = self.section;
-            let (mut file, _) = MarkFile::open(&keys::mark_path(&self.pin_path));
+            let mut file = MarkFile::at(&keys::mark_path(&self.pin_path));
             file.unwritten =
                 Some([&TICKET[..], &number.to_le_bytes(), &tag.to_le_bytes()].concat());
             file.write();
@@ -130,15 +132,19 @@ impl Copies {
 
 /// Reads the marks of a witness that may be running.
 #[derive(Default)]
-pub struct MarkReader(BTreeMap<u32, Option<Journal>>);
+pub struct MarkReader(BTreeMap<u32, Journal>);
 
 impl MarkReader {
-    pub fn read(&mut self, reach: ReachId, pin_path: &Path) -> Option<Vec<u8>> {
-        let held = MarkFile::open(&keys::mark_path(pin_path)).1?;
-        let Some((number, tag)) = decode_ticket(&held) else { return Some(held) };
-        let read = || shared::read_beside(&identity_of(pin_path), number).ok();
-        let log = self.0.entry(number).or_insert_with(read).as_ref()?;
-        shared::within(log.values(), &shared::prefix(reach, tag)).remove(&mark_label())
+    pub fn read(&mut self, reach: ReachId, pin_path: &Path) -> Result<Option<Vec<u8>>> {
+        let held = MarkFile::read(&keys::mark_path(pin_path))?;
+        let Some((number, tag)) = held.as_deref().and_then(decode_ticket) else { return Ok(held) };
+        let log = match self.0.entry(number) {
+            Entry::Occupied(log) => log.into_mut(),
+            Entry::Vacant(place) => {
+                place.insert(shared::read_beside(&identity_of(pin_path), number)?)
+            }
+        };
+        Ok(shared::within(log.values(), &shared::prefix(reach, tag)).remove(&mark_label()))
     }
 }
 
@@ -157,15 +163,16 @@ fn decode_ticket(bytes: &[u8]) -> Option<(u32, Tag)> {
 }
 
 /// The file is a length of four bytes, the locks by their labels, and a CRC-32. One that is damaged has none.
-fn old_locks(pin_path: &Path) -> impl Iterator<Item = (Label, Vec<u8>)> {
-    let read = |bytes: Vec<u8>| -> Option<BTreeMap<String, Vec<u8>>> {
+fn old_locks(pin_path: &Path) -> Result<impl Iterator<Item = (Label, Vec<u8>)>> {
+    let read = |bytes: &[u8]| -> Option<BTreeMap<String, Vec<u8>>> {
         let (length, rest) = bytes.split_first_chunk()?;
         let (locks, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
         (crc32fast::hash(locks).to_le_bytes() == *rest.first_chunk()?)
             .then(|| decode(locks).ok())?
     };
-    let locks = fs::read(keys::locks_path(pin_path)).ok().and_then(read).unwrap_or_default();
-    locks.into_iter().map(|(label, value)| (Label(label), value))
+    let locks =
+        saved::read(&keys::locks_path(pin_path), |it| read(it).ok_or("its checksum is wrong"));
+    Ok(locks.unless_damaged()?.into_iter().flatten().map(|(label, value)| (Label(label), value)))
 }
 
 /// Whether a lock is on the epochs or on the log. `None` for any other value.

@@ -205,6 +205,7 @@ impl Disk {
                     for (roster, amendment) in new.iter().cloned() {
                         self.archive.publish_roster(roster, amendment);
                     }
+                    self.archive.keep_rosters();
                 }
                 Write::Put(..) | Write::Erase(_) | Write::SyncMark => {}
             }

@@ -8,12 +8,13 @@
 //! cannot write it goes on, since its data directory holds the mark too, and tries again at each save.
 //! A witness's file only says where its mark is, as [`super::copies`] explains.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{File, OpenOptions};
 use std::io;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use basin_archive::blocks::write_at;
+use basin_archive::saved::{self, Fault};
 use basin_reading::warning::Warning;
 use tracing::warn;
 
@@ -34,17 +35,19 @@ pub struct MarkFile {
 }
 
 impl MarkFile {
-    pub fn open(path: &Path) -> (Self, Option<Vec<u8>>) {
-        let decode = |bytes: Vec<u8>| {
+    /// For writing. It touches no file yet.
+    pub fn at(path: &Path) -> Self {
+        Self { path: path.into(), file: None, unwritten: None, is_synced: true, warning: None }
+    }
+
+    /// The mark that the file holds. After an error nothing may be written over it.
+    pub fn read(path: &Path) -> Result<Option<Vec<u8>>, Fault> {
+        let decode = |bytes: &[u8]| {
             let (length, rest) = bytes.split_first()?;
             let (mark, rest) = rest.split_at_checked((*length).into())?;
             (crc32fast::hash(mark).to_le_bytes() == *rest.first_chunk()?).then(|| mark.to_vec())
         };
-        let held = fs::read(path).ok().and_then(decode);
-        (
-            Self { path: path.into(), file: None, unwritten: None, is_synced: true, warning: None },
-            held,
-        )
+        saved::read(path, |bytes| decode(bytes).ok_or("its checksum is wrong")).unless_damaged()
     }
 
     /// The mark then outlasts the process, and after a [`MarkFile::sync`] a power cut too.

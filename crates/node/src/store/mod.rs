@@ -95,10 +95,10 @@ impl Store {
     }
 
     /// From now on it keeps a copy of a station's mark in this file. Returns the copy that is there.
-    pub fn pin_mark(&mut self, path: &Path) -> Option<Vec<u8>> {
-        let (file, held) = MarkFile::open(path);
-        self.mark = Some(file);
-        held
+    pub fn pin_mark(&mut self, path: &Path) -> Result<Option<Vec<u8>>> {
+        let held = MarkFile::read(path)?;
+        self.mark = Some(MarkFile::at(path));
+        Ok(held)
     }
 
     /// From now on it keeps a witness's mark and locks in this log, and its [`Spares`] beside this pin.

@@ -24,7 +24,8 @@ impl Recorder {
     /// Puts back into the archive what an earlier run has left in the log.
     pub fn open(log: SharedLog, archive: Archive) -> Result<Self> {
         let recorder = Self { log, archive, disk: Mutex::default() };
-        *lock(&recorder.disk) = recorder.dir().exists().then(|| recorder.disk()).transpose()?;
+        *lock(&recorder.disk) =
+            basin_archive::saved::exists(&recorder.dir())?.then(|| recorder.disk()).transpose()?;
         Ok(recorder)
     }
 

@@ -33,9 +33,8 @@ impl Secrets {
     /// Wipes what is damaged or half written, which the machine would never know to erase.
     pub fn open(dir: &Path) -> Result<(Self, Saved)> {
         let mut saved = Saved::new();
-        for entry in fs::read_dir(dir)? {
-            let entry = entry?;
-            let (label, path) = (Label(entry.file_name().to_string_lossy().into()), entry.path());
+        for path in basin_archive::saved::list(dir)? {
+            let label = Label(path.file_name().unwrap_or_default().to_string_lossy().into());
             if !label.is_secret() || label.0 == super::parts::FILE_NAME {
                 continue;
             }

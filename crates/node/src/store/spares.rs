@@ -47,13 +47,17 @@ impl Spares {
 }
 
 /// The log's newest head among the spares of a witness, which may be running. It is public, and proves the key.
-pub fn spare_head(pin_path: &Path) -> Option<Vec<u8>> {
-    let saved = parts::peek(&keys::parts_path(pin_path)).ok()?;
+pub fn spare_head(pin_path: &Path) -> Result<Option<Vec<u8>>> {
+    let path = keys::parts_path(pin_path);
+    if !basin_archive::saved::exists(&path)? {
+        return Ok(None);
+    }
+    let saved = parts::peek(&path).with_context(|| format!("cannot read {}", path.display()))?;
     let heads = load(&saved, POST_PREFIX).filter_map(|post| match post {
         Post::Head(head) => Some(head),
         _ => None,
     });
-    heads.max_by_key(|it| it.value.entry.slot).map(|it| encode(&it))
+    Ok(heads.max_by_key(|it| it.value.entry.slot).map(|it| encode(&it)))
 }
 
 pub fn brings_back_shares(Label(label): &Label, value: &[u8]) -> bool {

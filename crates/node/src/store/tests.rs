@@ -151,7 +151,7 @@ fn c5_a_mark_that_cannot_be_copied_stops_only_a_vote_and_is_copied_once_it_can_b
     // Every write there finds the disk full.
     std::os::unix::fs::symlink("/dev/full", dir.path().join("full")).unwrap();
     let (mut store, _) = Store::open(&data).unwrap();
-    store.pin_mark(&path);
+    store.pin_mark(&path).unwrap();
     fs::rename(dir.path().join("full"), &path).unwrap();
     store.put(&label(Label::MARK), b"first").unwrap();
     store.put(&label("secret-share"), b"share").unwrap();
@@ -165,7 +165,7 @@ fn c5_a_mark_that_cannot_be_copied_stops_only_a_vote_and_is_copied_once_it_can_b
     fs::remove_file(&path).unwrap();
     store.put(&label(Label::MARK), b"third").unwrap();
     store.sync().unwrap();
-    assert_eq!((store.warning(), MarkFile::open(&path).1), (None, Some(b"third".to_vec())));
+    assert_eq!((store.warning(), MarkFile::read(&path).unwrap()), (None, Some(b"third".to_vec())));
     drop(store);
     assert_eq!(reopen(&data)["secret-share"], b"share");
 }
@@ -175,19 +175,19 @@ fn c5_the_copy_of_the_mark_is_never_ahead_of_the_store_and_damage_makes_it_none(
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("identity.r01.mark");
     let (mut store, _) = Store::open(&dir.path().join("data")).unwrap();
-    assert_eq!(store.pin_mark(&path), None);
+    assert_eq!(store.pin_mark(&path).unwrap(), None);
     let mut durable = None;
     for mark in [&b"the first"[..], b"shorter"] {
         store.put(&label(Label::MARK), mark).unwrap();
-        assert_eq!(MarkFile::open(&path).1, durable);
+        assert_eq!(MarkFile::read(&path).unwrap(), durable);
         store.sync().unwrap();
         durable = Some(mark.to_vec());
-        assert_eq!(MarkFile::open(&path).1, durable);
+        assert_eq!(MarkFile::read(&path).unwrap(), durable);
     }
     let mut bytes = fs::read(&path).unwrap();
     bytes[1] ^= 1;
     fs::write(&path, bytes).unwrap();
-    assert_eq!(MarkFile::open(&path).1, None);
+    assert_eq!(MarkFile::read(&path).unwrap(), None);
 }
 
 #[test]
@@ -197,7 +197,7 @@ fn c5_the_first_copy_of_the_mark_is_synced_unasked() {
     // Every write there succeeds and every sync fails, which shows that it was tried.
     std::os::unix::fs::symlink("/dev/null", &path).unwrap();
     let (mut store, _) = Store::open(&dir.path().join("data")).unwrap();
-    store.pin_mark(&path);
+    store.pin_mark(&path).unwrap();
     store.put(&label(Label::MARK), b"mark").unwrap();
     store.sync().unwrap();
     assert!(store.warning().is_some());
@@ -207,7 +207,7 @@ fn c5_the_first_copy_of_the_mark_is_synced_unasked() {
 fn c5_a_sync_takes_in_the_copy_of_the_mark_when_the_machine_has_asked_for_that() {
     let dir = tempfile::tempdir().unwrap();
     let (mut store, _) = Store::open(&dir.path().join("data")).unwrap();
-    store.pin_mark(&dir.path().join("identity.r01.mark"));
+    store.pin_mark(&dir.path().join("identity.r01.mark")).unwrap();
     // Every write there succeeds and every sync fails, which shows that it was tried.
     store.mark.as_mut().unwrap().file = File::create("/dev/null").ok();
     let is_tried = [false, true].map(|is_asked| {
@@ -227,7 +227,7 @@ fn open_witness(home: &Path, data: &str, has_its_mark: bool) -> (Store, Saved) {
     let (mut store, mut saved) = Store::open(&home.join(data)).unwrap();
     let (keys, mark) = (home.join("keys"), home.join("keys/identity.r01.mark"));
     if fs::create_dir(&keys).is_ok() {
-        let (mut file, _) = MarkFile::open(&mark);
+        let mut file = MarkFile::at(&mark);
         file.unwritten = Some(blank());
         file.write();
     }

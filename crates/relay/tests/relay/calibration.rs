@@ -311,10 +311,8 @@ async fn a_relay_has_not_caught_up_while_the_newest_reading_waits_for_its_roster
     assert_eq!(relay.archive.latest().unwrap().datum, claim.datum);
 }
 
-/// No signature covers a reading's datum, and an archive does not record which rosters its readings need.
 #[tokio::test]
-#[should_panic(expected = "it serves the reading without its datum")]
-async fn known_issue_a_relay_that_has_lost_its_rosters_serves_no_reading_without_its_datum() {
+async fn a_relay_that_has_lost_its_rosters_serves_no_reading_without_its_datum() {
     let mut rig = with_stages();
     let epoch = rig.first_epoch + 1;
     calibrate(&mut rig, epoch);

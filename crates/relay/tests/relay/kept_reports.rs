@@ -30,19 +30,19 @@ pub fn place(stage_mm: i32, datum: Option<&str>) -> Place {
     Place { datum: datum.map(|it| it.to_owned().try_into().unwrap()), ..place }
 }
 
-fn by_the_minute(days: u64) -> Rig {
+pub fn by_the_minute(days: u64) -> Rig {
     Rig::new(Group::on(Schedule { period_ms: 60_000, phase_ms: 0 }), days * DAY)
 }
 
 /// A relay's archive of twelve days. It has the reports of a flood ten days ago, and of a calm day since.
-struct Flooded {
+pub struct Flooded {
     rig: Rig,
-    node: Node,
-    epochs: [Epoch; 2],
+    pub node: Node,
+    pub epochs: [Epoch; 2],
 }
 
 impl Flooded {
-    fn new(knows_the_crest: bool) -> Self {
+    pub fn new(knows_the_crest: bool) -> Self {
         let rig = by_the_minute(12);
         let (node, now) = (keeper(&rig), rig.group.now());
         let epochs @ [crest, _] = [now - 10 * DAY, now - 8 * DAY];
@@ -58,7 +58,7 @@ impl Flooded {
     }
 
     /// Whether the flood's reports are left, and the calm day's.
-    fn prune(&mut self, days: u32, place: Place) -> [bool; 2] {
+    pub fn prune(&mut self, days: u32, place: Place) -> [bool; 2] {
         self.rig.config.report_days = Some(days);
         let archive = &self.node.archive;
         ReportRetention::new(archive.clone(), &self.rig.config, Some(place)).prune().unwrap();
@@ -160,7 +160,7 @@ async fn an_emptied_relay_copies_the_reports_of_an_old_flood() {
     rig.start(0..1);
     let relay = rig.relay();
     until_holding(&relay, crest, 30).await;
-    assert!(relay.archive.report_files().unwrap().is(Finding::Flood, crest));
+    assert!(relay.archive.report_files().unwrap().is(Finding::Flood, crest).unwrap());
 }
 
 #[tokio::test]
@@ -291,8 +291,11 @@ async fn reports_and_vouchers_outlast_the_absence_of_every_relay() {
     eventually("it has looked for old ones", async || is_saved(now)).await;
     let relay = rig.relay();
     until_holding(&relay, too_old, 27).await;
-    let question =
-        Question { witness: rig.witnesses[0].member.name.clone(), nonce: Nonce([7; 32]) };
+    let question = Question {
+        witness: rig.witnesses[0].member.name.clone(),
+        nonce: Nonce([7; 32]),
+        edition: None,
+    };
     let receipt = async || -> ReceiptJson {
         client().get_json(&relay.http, &question.path(witness.reach())).await.unwrap()
     };
@@ -307,7 +310,9 @@ async fn reports_and_vouchers_outlast_the_absence_of_every_relay() {
     witness.publish_reports(now + 720, &doubtful(&rig, now + 720));
     eventually("it has saved again", async || is_saved(now + 720)).await;
     assert!(is_saved(too_old));
-    witness.delete_copied_reports(receipt.copied).unwrap();
+    witness
+        .delete_copied_reports(witness.report_files().unwrap().edition(), receipt.copied)
+        .unwrap();
     assert!(!is_saved(too_old) && is_saved(epoch));
     until_holding(&relay, epoch, 27).await;
     assert_eq!(relay.archive.voucher_at(epoch), Some(old_voucher));
@@ -381,15 +386,15 @@ async fn a_witness_whose_reports_will_fill_its_disk_within_a_week_is_unhealthy()
 }
 
 /// A witness whose reports of this epoch are old enough to be deleted on a receipt.
-fn spare(rig: &Rig, epoch: Epoch, reports: &[basin_reading::SignedReport]) {
+pub fn spare(rig: &Rig, epoch: Epoch, reports: &[basin_reading::SignedReport]) {
     let witness = &rig.witnesses[0].archive;
     witness.keep_spare_reports(30);
     witness.record_reports(epoch, reports).unwrap();
 }
 
-async fn is_signed_for(rig: &Rig, relay: &crate::rig::RunningRelay, epoch: Epoch) -> bool {
+pub async fn is_signed_for(rig: &Rig, relay: &crate::rig::RunningRelay, epoch: Epoch) -> bool {
     let witness = rig.witnesses[0].member.name.clone();
-    let path = Question { witness, nonce: Nonce([7; 32]) }.path(REACH);
+    let path = Question { witness, nonce: Nonce([7; 32]), edition: None }.path(REACH);
     let receipt: ReceiptJson = client().get_json(&relay.http, &path).await.unwrap();
     receipt.copied.before_epoch > epoch
 }

@@ -23,3 +23,4 @@ mod questions;
 mod reports;
 mod rig;
 mod stalls_and_clocks;
+mod unreadable;

@@ -65,6 +65,7 @@ impl Notify {
     }
 
     /// `dir` is that of the settings.
+    #[expect(clippy::disallowed_methods, reason = "every error is passed on")]
     pub(crate) fn read_token(&mut self, dir: &Path) -> Result<(), String> {
         let Some(file) = &mut self.token_file else { return Ok(()) };
         *file = dir.join(&*file);

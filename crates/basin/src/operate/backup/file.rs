@@ -37,6 +37,8 @@ pub enum Record {
     FromTheStart,
     /// The witnesses' word for the key and the first epoch. A witness checks it by its rosters as it starts.
     ProofOfKey(Vec<u8>),
+    /// The amendments that give the readings their datums, if there are any. A witness checks them as it starts.
+    Rosters(Vec<Vec<u8>>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -19,7 +19,7 @@ use basin_node::{Charters, Home, WitnessConfig};
 use basin_protocol::consensus::Settled;
 use basin_protocol::log;
 use basin_protocol::roster::Rosters;
-use basin_protocol::statement::decode;
+use basin_protocol::statement::{decode, encode};
 use basin_reading::{Epoch, GroupKey, Outcome, ReachId, Reading, SignedReading};
 use rayon::prelude::*;
 
@@ -43,7 +43,7 @@ pub fn make(config: &Path, output: &Path) -> Result<()> {
         let (id, charter) = (rosters.charter().reach, rosters.charter().scope);
         let pin = pin_path(home.identity, id);
         let (key, dir) = (load_pin(&pin)?, home.archive_dir(id));
-        add_kept_rosters(&mut rosters, &pin);
+        add_kept_rosters(&mut rosters, &pin)?;
         let newest = rosters.newest();
         let is_a_stranger = !newest.is_open() && newest.members().all(|it| it.name != home.name);
         if is_a_stranger && !(dir.exists() && has_an_outcome(&dir, id)?) {
@@ -63,8 +63,9 @@ pub fn make(config: &Path, output: &Path) -> Result<()> {
         let reach = Reach { id, schedule: rosters.schedule(), charter, key: key.to_bytes() };
         let (first_epoch, now) = (load_first_epoch(&pin), reach.schedule.epoch_at(now_ms()));
         // It is read first, since the backup must reach the newest page that it names.
-        let proof = home.proof_of_key(id).map(Record::ProofOfKey);
-        let mut tally = copy(reach, first_epoch, &dir, &mut writer)?;
+        let proof = home.proof_of_key(id)?.map(Record::ProofOfKey);
+        let amendments = rosters.since(1).iter().filter_map(|it| it.amendment.as_ref().map(encode));
+        let mut tally = copy(reach, first_epoch, amendments.collect(), &dir, &mut writer)?;
         if let Some(proof) = proof {
             tally.count(&proof);
             writer.add(&proof)?;
@@ -119,6 +120,7 @@ fn require_whole(tallies: Vec<Tally>) -> Result<()> {
 fn copy(
     reach: Reach,
     first_epoch: Option<Epoch>,
+    amendments: Vec<Vec<u8>>,
     dir: &Path,
     writer: &mut Writer,
 ) -> Result<Tally> {
@@ -132,6 +134,9 @@ fn copy(
         writer.add(&record)
     };
     add(Record::Reach(reach))?;
+    if !amendments.is_empty() {
+        add(Record::Rosters(amendments))?;
+    }
     // Pages first, so that the readings under each are on the disk by the time that they are read.
     let (mut has_a_page, mut first_lacking, mut newest) = (false, first_epoch, None);
     for pages in pages_on_disk(dir, reach.id)? {
@@ -309,7 +314,7 @@ impl Reach {
                 let forged = readings.par_chunks(share).find_map_first(|it| key.first_forged(it));
                 forged.map(|it| it.reading.epoch)
             }
-            Record::FromTheStart | Record::ProofOfKey(_) => None,
+            Record::FromTheStart | Record::ProofOfKey(_) | Record::Rosters(_) => None,
             Record::Authority(_) | Record::Reach(_) => bail!("a record is out of place"),
         };
         forged.map_or(Ok(()), |epoch| bail!("a signature is false, at epoch {epoch}"))
@@ -330,6 +335,7 @@ fn add_to(archive: &Archive, record: &Record) -> Result<()> {
                 |&(epoch, level_mm, signature)| (epoch, Outcome::Signed { level_mm, signature });
             outcomes.extend(readings.iter().map(outcome));
         }
+        Record::Rosters(amendments) => archive.restore_rosters(amendments)?,
         Record::Authority(_) | Record::Reach(_) | Record::FromTheStart | Record::ProofOfKey(_) => {}
     }
     for conflict in archive.record(&outcomes)? {
@@ -396,7 +402,7 @@ impl Tally {
                 self.proof_of_key = Some(proof.clone());
             }
             Record::FromTheStart => self.coverage.trust_its_start(),
-            Record::Authority(_) | Record::Reach(_) => {}
+            Record::Authority(_) | Record::Reach(_) | Record::Rosters(_) => {}
         }
     }
 }

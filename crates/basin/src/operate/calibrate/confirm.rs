@@ -33,6 +33,7 @@ fn is_newest_by_local_witnesses(roster: &Roster, dir: &Path) -> bool {
     roster.witnesses.iter().map(|it| basin.identity(&it.name)).all(|identity| {
         let saved = keys::load_rosters(&keys::pin_path(&identity, roster.reach));
         let is_known = |it: Amendment| it.generation <= roster.generation;
-        identity.exists() && saved.iter().all(|bytes| decode(bytes).is_ok_and(is_known))
+        identity.exists()
+            && saved.is_ok_and(|all| all.iter().all(|it| decode(it).is_ok_and(is_known)))
     })
 }

@@ -235,7 +235,7 @@ fn c5_a_mark_follows_its_reach_to_another_process_of_the_same_identity_and_back(
         assert_eq!(mark, (round > 1).then(|| vec![round - 1]));
         lock(&mut store, round, 10);
         let read = MarkReader::default().read(ReachId(1), &home.path().join("identity.r01.pem"));
-        assert_eq!(read, Some(vec![round]));
+        assert_eq!(read.unwrap(), Some(vec![round]));
     }
     assert!(home.path().join("identity.marks-2.0").exists());
 }
@@ -243,7 +243,7 @@ fn c5_a_mark_follows_its_reach_to_another_process_of_the_same_identity_and_back(
 #[test]
 fn c5_the_mark_and_locks_of_format_9_go_into_the_log() {
     let home = tempdir().unwrap();
-    let (mut file, _) = MarkFile::open(&home.path().join("identity.r01.mark"));
+    let mut file = MarkFile::at(&home.path().join("identity.r01.mark"));
     file.unwritten = Some(vec![9]);
     file.write();
     let locks = encode(&BTreeMap::from([("lock-epochs-9", vec![9_u8])]));

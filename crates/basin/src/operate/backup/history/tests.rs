@@ -40,7 +40,7 @@ fn back_up(dir: &Path, later: &[(Epoch, Outcome)]) -> Archive {
     let reach =
         Reach { id: ID, schedule: SCHEDULE, charter: Digest([1; 32]), key: signer().key().0 };
     let mut writer = Writer::create(&dir.join("backup")).unwrap();
-    copy(reach, None, &dir.join("old"), &mut writer).unwrap();
+    copy(reach, None, Vec::new(), &dir.join("old"), &mut writer).unwrap();
     writer.finish().unwrap();
     archive
 }
@@ -133,7 +133,7 @@ fn check_with(pages: &[u64], epochs: impl Iterator<Item = u64>) -> Result<()> {
         Reach { id: ID, schedule: SCHEDULE, charter: Digest([1; 32]), key: signer().key().0 };
     let path = dir.path().join("backup");
     let mut writer = Writer::create(&path)?;
-    let made = require_whole(vec![copy(reach, Some(FIRST), dir.path(), &mut writer)?]);
+    let made = require_whole(vec![copy(reach, Some(FIRST), Vec::new(), dir.path(), &mut writer)?]);
     writer.finish()?;
     let checked = crate::operate::backup::read(&path, None, None);
     assert_eq!(made.is_ok(), checked.is_ok());

@@ -1,0 +1,134 @@
+//! The rosters that lie beside the history, since a reading does not say which datum it is on.
+//!
+//! ```text
+//! rosters = the amendments (postcard), and a CRC-32
+//! ```
+//!
+//! A reach without amendments has the file too. So if it is lost, a server knows that it may lack a change of
+//! datum. It then serves no reading until it has heard from its peers, who would have given it the rosters.
+
+use std::path::PathBuf;
+use std::sync::Mutex;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+
+use bytes::Bytes;
+
+use crate::durable::{self, PUBLIC_MODE};
+use crate::store::files::at;
+use crate::{Archive, StoreError, lock, saved};
+
+/// Marks an archive that has been opened by a release which keeps that file.
+const MARKER: &str = "format-11";
+
+pub enum KeptRosters {
+    /// The amendments, not yet checked.
+    Found(Vec<Bytes>),
+    /// The archive is of an earlier format, whose rosters lie only beside the pinned key.
+    BesideThePin,
+    Lost,
+}
+
+#[derive(Default)]
+pub(crate) struct Keeping {
+    is_in_doubt: AtomicBool,
+    /// What the file is known to hold. It is locked while that is written.
+    saved: Mutex<Option<Vec<Bytes>>>,
+}
+
+impl Keeping {
+    /// The disk may have come back empty.
+    pub fn forget_the_file(&self) {
+        *lock(&self.saved) = None;
+    }
+}
+
+impl Archive {
+    fn rosters_path(&self) -> PathBuf {
+        self.dir().join("rosters")
+    }
+
+    fn read_rosters(&self) -> Result<Option<Vec<Bytes>>, StoreError> {
+        let decode = |bytes: &[u8]| {
+            let (body, checksum) = bytes.split_last_chunk()?;
+            let amendments: Vec<Vec<u8>> = postcard::from_bytes(body).ok()?;
+            let is_sound = crc32fast::hash(body).to_le_bytes() == *checksum;
+            is_sound.then(|| amendments.into_iter().map(Bytes::from).collect())
+        };
+        let file =
+            saved::read(&self.rosters_path(), |it| decode(it).ok_or("its checksum is wrong"));
+        Ok(file.or_set_aside()?)
+    }
+
+    fn write_rosters(&self, amendments: &[impl AsRef<[u8]>]) -> Result<(), StoreError> {
+        let (path, amendments) =
+            (self.rosters_path(), Vec::from_iter(amendments.iter().map(AsRef::as_ref)));
+        let write = || {
+            let mut bytes = postcard::to_allocvec(&amendments).map_err(std::io::Error::other)?;
+            bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+            durable::replace(&path, &bytes, PUBLIC_MODE)
+        };
+        write().map_err(at(&path))
+    }
+
+    /// For its owner, before anything is served.
+    pub fn kept_rosters(&self) -> Result<KeptRosters, StoreError> {
+        let (marker, found) = (self.dir().join(MARKER), self.read_rosters()?);
+        let is_marked = saved::exists(&marker)?;
+        // A full disk must not stop the start, since a station then deletes old history.
+        if !is_marked && let Err(error) = durable::create(&marker, b"", PUBLIC_MODE) {
+            tracing::warn!(%error, "cannot write {}", marker.display());
+        }
+        lock(&self.keeping().saved).clone_from(&found);
+        Ok(match found {
+            Some(amendments) => KeptRosters::Found(amendments),
+            None if is_marked => KeptRosters::Lost,
+            None => KeptRosters::BesideThePin,
+        })
+    }
+
+    /// Saves the rosters that have been published, unless some may be lacking. The owner has its own copy, so
+    /// a failure stops nothing, and is tried again with the next page.
+    pub fn keep_rosters(&self) {
+        let mut saved = lock(&self.keeping().saved);
+        let amendments = self.all_amendments();
+        if let Some(all) =
+            amendments.as_ref().filter(|_| amendments != *saved && !self.lacks_rosters())
+        {
+            match self.write_rosters(all) {
+                Ok(()) => *saved = amendments,
+                Err(error) => {
+                    tracing::warn!(%error, "the rosters are not saved beside the history")
+                }
+            }
+        }
+    }
+
+    /// Takes a backup's amendments, unless it has as many.
+    pub fn restore_rosters(&self, amendments: &[Vec<u8>]) -> Result<(), StoreError> {
+        match self.read_rosters()? {
+            Some(held) if held.len() >= amendments.len() => Ok(()),
+            _ => self.write_rosters(amendments),
+        }
+    }
+
+    /// Its owner could not find all the rosters that its readings may need.
+    pub fn doubt_its_rosters(&self) {
+        if self.store().newest_signed().is_some() {
+            tracing::warn!(reach = %self.reach(), "the history has lost its rosters, and is served once peers have answered");
+            self.keeping().is_in_doubt.store(true, SeqCst);
+        }
+    }
+
+    /// The server has heard from its peers, and has taken the rosters that they have.
+    pub(crate) fn trust_its_rosters(&self) {
+        if self.keeping().is_in_doubt.swap(false, SeqCst) {
+            self.signal_change();
+        }
+    }
+
+    /// Whether it must serve no reading, since it cannot tell their datums. No roster follows a closing.
+    pub fn lacks_rosters(&self) -> bool {
+        self.keeping().is_in_doubt.load(SeqCst) && !self.is_final()
+    }
+}
