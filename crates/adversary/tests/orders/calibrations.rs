@@ -248,11 +248,9 @@ fn l3_a_calibration_neither_hides_a_flood_nor_makes_one() {
     }
 }
 
-/// No signature covers a datum, so a server gives a reading that of the newest roster that it knows. And a
-/// station answers a witness's question for readings without knowing which roster that is.
+/// No signature covers a datum, so a server gives a reading that of the newest roster that it knows.
 #[test]
-#[should_panic(expected = "it serves the reading on the old datum")]
-fn known_issue_a_witness_that_lacks_a_calibration_takes_no_reading_on_its_datum() {
+fn o11_a_witness_that_lacks_a_calibration_takes_no_reading_on_its_datum() {
     let ((mut world, step), id) = (still_river(), STATIONS.end + 3);
     world.lose(move |sent, message| {
         sent.to == id && !(STATIONS.contains(&sent.from) && matches!(message, Message::History(_)))

@@ -106,7 +106,6 @@ impl Node {
         match message {
             Message::Position(position) => self.on_position(turn, from, position),
             _ if !is_a_member || self.is_beyond_its_ration(from, &message) => Ok(()),
-            _ if self.asks_before_its_datum(from, &message) => Ok(()),
             // A member with an empty disk learns from the answer where the history begins.
             Message::Hello(hello) => self.on_hello(turn, from, hello),
             Message::History(it @ (Fetch(_) | FetchOutcomes(_))) => self.on_history(turn, from, it),

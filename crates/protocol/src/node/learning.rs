@@ -58,13 +58,7 @@ impl Node {
             if let Some(witness) = &self.witness
                 && ((is_news && is_recent) || epoch >= open_epoch || was_denied)
             {
-                let mut told = witness.tell(turn.view(&self.known), learned, from);
-                for effect in told.iter_mut().filter(|_| matches!(learned, Learned::Signed { .. }))
-                {
-                    if let Effect::SendOn(_, to, _) = effect {
-                        to.retain(|peer| self.may_hear_of(peer, epoch));
-                    }
-                }
+                let told = witness.tell(turn.view(&self.known), learned, from);
                 self.apply(turn, told);
             }
             self.witness.iter_mut().for_each(|it| it.on_outcome(turn.now.unix_ms));

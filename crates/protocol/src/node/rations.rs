@@ -50,7 +50,7 @@ impl Node {
 
     pub(super) fn serve_on(&mut self, lane: Lane, turn: &mut Turn, to: NodeKey, answer: &Message) {
         if self.rations.allows(self.now_ms, self.asker(to)) {
-            let bytes = answer.encode();
+            let bytes = turn.datums.encode(answer);
             self.rations.charge(self.now_ms, self.asker(to), bytes.len() + PACKET_HEADER_BYTES);
             turn.put_out(vec![to], bytes, lane);
         }

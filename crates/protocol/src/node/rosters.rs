@@ -106,10 +106,7 @@ impl Node {
             new = self.amendments_after(newest);
         }
         self.publish_rosters(turn, first);
-        // O11: the witnesses give it no reading on a new datum until it has told them that it knows that.
-        if self.known.rosters.newest().annex.datum != before.newest().annex.datum {
-            self.positioned = 0;
-        }
+        turn.datums = super::datums::DatumChanges::of(&self.known.rosters);
         let earlier_peers = self.peers_but(from);
         self.admit_peers(turn);
         // K9: an heir was a peer before, and has yet to be offered its parts.

@@ -172,6 +172,7 @@ fn call() -> Message {
 fn b2_every_kind_of_message_fits_in_the_largest_reach_however_it_is_padded() {
     let (page, record) = longest_record();
     let outcomes = Outcomes {
+        datum_from: Some((u64::MAX, u64::MAX)),
         signed: vec![(BIG, i32::MIN, signature())],
         settled: vec![level(BIG)],
         pages: vec![page],
@@ -263,7 +264,7 @@ fn b2_h1_an_answer_has_the_newest_padded_permits_that_fit() {
 #[test]
 fn b2_a_message_that_is_too_long_raises_the_alarm() {
     let reach = Reach::founded(4);
-    let turn = &mut Turn { now: reach.view().now, ledger: &reach.archive, actions: Vec::new() };
+    let turn = &mut Turn::new(reach.view().now, &reach.archive, &reach.known.rosters);
     let message = Message::Rosters(vec![amendments(); 10].concat());
     turn.send(vec![station(0).key()], &message);
     start(&reach).serve(turn, station(0).key(), &message);

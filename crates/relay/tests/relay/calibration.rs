@@ -332,3 +332,20 @@ async fn a_relay_that_has_lost_its_rosters_serves_no_reading_without_its_datum()
         "it serves the reading without its datum"
     );
 }
+
+/// A relay cannot tell this witness from an honest one of a reach that has no new datum.
+#[tokio::test]
+#[should_panic(expected = "it serves the reading on the old datum")]
+async fn known_issue_a_lying_witness_gets_no_reading_served_before_the_roster_of_its_datum() {
+    let mut rig = with_stages();
+    let (relay, epoch) = (rig.relay(), rig.first_epoch + 1);
+    calibrate(&mut rig, epoch);
+    let reading = rig.group.reading_of(epoch, ZERO_MM);
+    rig.witnesses[0].record(&[reading]);
+    relay.until_holding(reading).await;
+    let served = text(&relay, &format!("/v1/reaches/r07/epochs/{epoch}")).await;
+    assert!(
+        served.contains("NAVD88") || !served.contains("level_mm"),
+        "it serves the reading on the old datum"
+    );
+}
