@@ -4,27 +4,19 @@ import re
 import shutil
 from pathlib import Path
 
-import pytest
-
 from support.basin import small_basin
 from support.cache import nginx
-from support.system import status_of, wait_for
+from support.system import get_json, status_of, wait_for
 
 
-class Denied(Exception):
-    """The cache says that there are no reports, and its second relay has them."""
-
-
-@pytest.mark.xfail(strict=True, raises=Denied, reason="a lack of reports does not send it on")
-def test_known_issue_the_cache_gives_the_reports_that_only_its_second_relay_has(
-    tmp_path: Path,
-) -> None:
+def test_the_cache_gives_the_reports_that_only_its_second_relay_has(tmp_path: Path) -> None:
     """An emptied relay lacks them until it has copied them. Here it has nobody to copy from."""
     with small_basin(tmp_path, relays=2) as basin:
         config = basin.config_file("relay1")
         config.write_text(re.sub(r"(?m)^peers = .*", "", config.read_text()))
         basin.up()
-        path = f"/v1/reaches/r01/epochs/{basin.latest()['epoch']}/reports"
+        epoch = basin.latest()["epoch"]
+        path = f"/v1/reaches/r01/epochs/{epoch}/reports"
         wait_for("the reports", lambda: status_of(basin.url(path, "relay2")) == 200)
         basin.next_outcome()
         basin.kill("relay1")
@@ -39,5 +31,5 @@ def test_known_issue_the_cache_gives_the_reports_that_only_its_second_relay_has(
         assert [status_of(basin.url(path, it)) for it in ("relay1", "relay2")] == [404, 200]
         relays = [basin.cluster.processes[it].http for it in ("relay1", "relay2")]
         with nginx(tmp_path / "nginx", *relays) as cache:
-            if (status := status_of(cache + path)) != 200:
-                raise Denied(status)
+            assert status_of(cache + path) == 200
+            assert get_json(f"{cache}/v1/reaches/r01/reports?from={epoch}&to={epoch}")

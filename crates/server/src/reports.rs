@@ -6,6 +6,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
 use basin_api::wire::{
     EDITION_HEADER, LateCursor, MAX_REPORT_EPOCHS_PER_ANSWER, NoticeJson, NoticesJson, OutcomeJson,
     Verdict, VoucherJson,
@@ -17,6 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Api;
 use super::answer::{Answer, Cache, Params, Reach, Refusal, Span, parse_number, parse_step};
+use super::deferring::with_gaps_if;
 use super::outcomes::require_current;
 use super::turns::in_fallible_parts;
 
@@ -38,6 +40,12 @@ fn require_its_files(archive: &Archive) -> Result<(), Refusal> {
         return Err(Refusal::unavailable("this server cannot open its reports: ask another"));
     }
     Ok(())
+}
+
+/// Whether the epoch is over, and so few of its reports are here that another relay may well have more.
+fn is_a_gap(archive: &Archive, epoch: Epoch, held: usize) -> bool {
+    (archive.earliest_epoch().unwrap_or(0)..archive.first_not_due()).contains(&epoch)
+        && archive.roster_at(epoch).is_some_and(|it| held < it.quorum().honest_alone())
 }
 
 /// A roster's voucher may come after its first reading. A newcomer's report waits for it, since
@@ -93,7 +101,10 @@ pub async fn one(
         json.ok_or_else(|| Refusal::not_found("this relay keeps too few reports of that epoch"))
     };
     let mut reports = archive.all_reports(epoch).map_err(unreadable)?;
-    json_of(&reports)?;
+    let has_gaps = is_a_gap(&archive, epoch, reports.len());
+    if let Err(refusal) = json_of(&reports) {
+        return Ok(with_gaps_if(has_gaps, refusal.into_response()));
+    }
     let voucher = await_voucher(&archive, epoch).await?;
     keep_provable(&mut reports, voucher.as_deref());
     timeout(SYNC_PATIENCE, archive.reports_synced()).await.ok();
@@ -101,7 +112,8 @@ pub async fn one(
     json.voucher = voucher.as_deref().map(VoucherJson::from);
     // A late report may still be added, and an outcome may come at any moment.
     let is_unknown = json.outcome.verdict == Verdict::Unknown;
-    Ok(if is_unknown { Cache::Never } else { Cache::Seconds(1) }.on(Json(json)))
+    let cache = if is_unknown { Cache::Never } else { Cache::Seconds(1) };
+    Ok(with_gaps_if(has_gaps, cache.on(Json(json))))
 }
 
 #[derive(Deserialize)]
@@ -123,10 +135,11 @@ pub async fn range(
         require_its_files(&archive)?;
     }
     // Each is read once here, since an answer that has begun can only be broken off.
-    let mut first = None;
+    let (mut first, mut has_gaps) = (None, false);
     for epoch in epochs.clone() {
-        let has_some = !archive.all_reports(epoch).map_err(unreadable)?.is_empty();
-        first = first.or(has_some.then_some(epoch));
+        let held = archive.all_reports(epoch).map_err(unreadable)?.len();
+        first = first.or((held > 0).then_some(epoch));
+        has_gaps |= is_a_gap(&archive, epoch, held);
     }
     if let Some(first) = first.filter(|_| raw.is_none() && api.is_relay()) {
         await_voucher(&archive, first).await?;
@@ -155,7 +168,8 @@ pub async fn range(
         Some(Ok(separator.to_owned() + &serde_json::to_string(&json).ok()?))
     });
     let array = [Ok("[".into())].into_iter().chain(entries).chain([Ok("]".into())]);
-    Ok(Cache::Never.on(([(CONTENT_TYPE, "application/json")], in_fallible_parts(array))))
+    let json = ([(CONTENT_TYPE, "application/json")], in_fallible_parts(array));
+    Ok(with_gaps_if(has_gaps, Cache::Never.on(json)))
 }
 
 #[derive(Deserialize)]

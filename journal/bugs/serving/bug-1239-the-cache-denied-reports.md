@@ -6,6 +6,8 @@
 
 **Cause.** Neither route in `crates/server/src/reports.rs` tells the cache of a gap, as the histories have since bug 882.
 
-**Fix.** Open. Use `with_gaps_if` when an epoch that is over has too few reports.
+**Fix.** Both routes do so, when an epoch that is over has too few reports for a bracket.
 
-**Tests.** `test_known_issue_the_cache_gives_the_reports_that_only_its_second_relay_has`, in `interop/test_reports_through_the_cache.py`.
+**Tests.** `test_the_cache_gives_the_reports_that_only_its_second_relay_has`, in `interop/test_reports_through_the_cache.py`.
+
+**Cost.** Four more requests, if both relays lack the reports, as of an outage.
