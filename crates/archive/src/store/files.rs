@@ -8,6 +8,8 @@ use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
 use std::thread::Builder;
 
+use rustix::io::Errno;
+
 use super::StoreError;
 use crate::blocks::BLOCK_BYTES;
 pub use crate::durable::sync_parent;
@@ -21,9 +23,11 @@ pub fn at(path: &Path) -> impl FnOnce(io::Error) -> StoreError {
     move |error| StoreError::Io { path: path.to_owned(), error }
 }
 
-/// Whether this error says nothing of the file. A bad sector's is damage, and so is an early end.
+/// Whether this error says nothing of the file. Any other, such as a bad sector's, is damage.
 pub fn may_pass(error: &io::Error) -> bool {
-    error.raw_os_error().is_some() && !saved::is_a_bad_sector(error)
+    let scarcity = [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::AGAIN, Errno::INTR];
+    let access = [Errno::ACCESS, Errno::PERM, Errno::STALE, Errno::TIMEDOUT, Errno::NOTCONN];
+    Errno::from_io_error(error).is_some_and(|it| scarcity.contains(&it) || access.contains(&it))
 }
 
 pub fn path(dir: &Path, number: u64, extension: &str) -> PathBuf {
@@ -134,7 +138,8 @@ fn parent(path: &Path) -> &Path {
 #[expect(clippy::disallowed_methods, reason = "every error but a bad sector is passed on")]
 pub fn read_all_that_can_be(path: &Path) -> io::Result<Vec<u8>> {
     fs::read(path).or_else(|error| {
-        if may_pass(&error) {
+        // A file that was lacking may have been made since, which is no damage.
+        if may_pass(&error) || error.kind() == io::ErrorKind::NotFound {
             return Err(error);
         }
         let file = File::open(path)?;
@@ -159,8 +164,6 @@ fn salvage(length: usize, read: impl Fn(&mut [u8], u64) -> io::Result<()>) -> io
 
 #[cfg(test)]
 mod tests {
-    use rustix::io::Errno;
-
     use super::*;
 
     #[test]
