@@ -3,6 +3,7 @@
 //! No signature covers a datum, and a server takes it from its own rosters. So whoever sends readings names
 //! the roster that began their datum, and a node that lacks that roster leaves them gaps. It asks for them
 //! again, like for any other gap, and its position brings it the roster meanwhile (H3).
+//! An answer to a greeting names none, since it brings the rosters itself.
 
 use basin_reading::{ChainPosition, Epoch};
 use bytes::Bytes;
