@@ -1,6 +1,6 @@
 //! The operator and the keepers, who do what `basin recover` does, with the same checks (O12-O14).
 
-use basin_protocol::disaster_recovery::{Consent, Draft, Evidence, Request, Wishes};
+use basin_protocol::disaster_recovery::{Consent, Draft, Evidence, Finding, Request, Wishes};
 use basin_protocol::orders::Order;
 use basin_protocol::roster::{Amendment, Approval};
 use basin_protocol::statement::{Signed, Statement, decode, encode};
@@ -39,6 +39,16 @@ impl World {
         let finding = (evidence.weigh(&known))
             .and_then(|it| evidence.weigh_named(&known, &[it.rosters.newest().scope]))
             .map_err(|it| it.to_string())?;
+        self.sign_finding(evidence, finding, lost)
+    }
+
+    /// The same, once the evidence has been weighed.
+    pub fn sign_finding(
+        &mut self,
+        evidence: &Evidence,
+        finding: Finding,
+        lost: &[(NodeId, Option<NodeId>)],
+    ) -> Result<SignedRecovery, String> {
         let member = |id: NodeId| self.node(id).member.clone();
         let successors =
             lost.iter().map(|(old, new)| (member(*old).key, new.map(member))).collect();

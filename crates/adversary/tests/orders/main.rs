@@ -8,6 +8,7 @@ mod closing;
 mod crashes;
 mod days;
 mod drawn;
+mod heavy_losses;
 mod hidden_locks;
 mod hidden_rosters;
 mod leavers;

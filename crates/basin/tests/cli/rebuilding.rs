@@ -4,10 +4,7 @@ use std::fs;
 
 use crate::rig::{Rig, epoch_of, eventually};
 
-#[test]
-fn k9_a_reach_that_has_lost_every_station_is_rebuilt_by_plan_sign_and_send() {
-    let rig = Rig::signing("--reaches 1 --stations 4 --witnesses 4 --relays 1 --period-ms 1500");
-    let key = rig.get("w1", "/v1/reaches/r01/key.pem").unwrap();
+fn await_every_confirmation(rig: &Rig) {
     eventually("every confirmation", || {
         let status = rig.get_json("w1", "/v1/reaches/r01/status")?;
         status["documents"]["keys"]["sharings"][0]["unconfirmed"]
@@ -15,6 +12,13 @@ fn k9_a_reach_that_has_lost_every_station_is_rebuilt_by_plan_sign_and_send() {
             .is_empty()
             .then_some(())
     });
+}
+
+#[test]
+fn k9_a_reach_that_has_lost_every_station_is_rebuilt_by_plan_sign_and_send() {
+    let rig = Rig::signing("--reaches 1 --stations 4 --witnesses 4 --relays 1 --period-ms 1500");
+    let key = rig.get("w1", "/v1/reaches/r01/key.pem").unwrap();
+    await_every_confirmation(&rig);
     for name in (1..=4).map(|it| format!("r01-s0{it}")) {
         rig.kill(&name);
         fs::remove_dir_all(rig.path(&format!("b/nodes/{name}"))).unwrap();
@@ -41,4 +45,26 @@ fn k9_a_reach_that_has_lost_every_station_is_rebuilt_by_plan_sign_and_send() {
     rig.write("reading.json", &rig.reading_after("relay1", last + 2).to_string());
     rig.ok("verify --key key.pem reading.json");
     assert!(!rig.said("status b").contains("shares are heard"));
+}
+
+#[test]
+fn k9_a_reach_that_has_lost_its_stations_and_two_witnesses_is_recovered_and_then_rebuilt() {
+    let rig = Rig::signing("--reaches 1 --stations 4 --witnesses 5 --relays 1 --period-ms 1500");
+    rig.write("key.pem", &rig.get("w1", "/v1/reaches/r01/key.pem").unwrap());
+    await_every_confirmation(&rig);
+    let last = epoch_of(&rig.reading_after("w1", 0));
+    for name in ["r01-s01", "r01-s02", "r01-s03", "r01-s04", "w4", "w5"] {
+        rig.kill(name);
+        fs::remove_dir_all(rig.path(&format!("b/nodes/{name}"))).unwrap();
+    }
+    let recover = "recover b --out w4,w5 --in w6,w7 --yes";
+    rig.refuses(&format!("{recover} --timeout-s 5"), &["--despite-lost-stations"]);
+    let shown = rig.ok(&format!("{recover} --despite-lost-stations"));
+    assert!(shown.contains("YOU VOUCH that the other stations are lost"), "{shown}");
+
+    let rows = (1..=4).map(|it| format!("rebuild,r01-s0{it},r01-s1{it},despite-lost-disk\n"));
+    rig.write("today.csv", &format!("action,out,in,value\n{}", String::from_iter(rows)));
+    rig.ok("swap b --list today.csv");
+    rig.write("reading.json", &rig.reading_after("relay1", last + 12).to_string());
+    rig.ok("verify --key key.pem reading.json");
 }

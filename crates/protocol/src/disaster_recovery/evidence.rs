@@ -51,9 +51,14 @@ pub enum Lacking {
     Record,
     #[error(
         "only {holders} stations have said that they hold a share that record {slot} lists, and it \
-         takes {needed}. Bring more stations back"
+         takes {needed}. Bring more stations back. If they are lost for good, give \
+         --despite-lost-stations, and rebuild their seats afterwards"
     )]
     Holders { slot: u64, holders: usize, needed: usize },
+    #[error(
+        "too few stations hold shares, and no witness has shown a sharing that could be rebuilt"
+    )]
+    Parts,
 }
 
 /// What the evidence shows.
@@ -68,7 +73,9 @@ pub struct Finding {
     pub record: Record,
     /// The stations that hold shares of the best held of its sharings.
     pub holders: Vec<NodeKey>,
-    /// When the middle one of those answered.
+    /// How many holders it takes to sign.
+    pub needed: usize,
+    /// When the middle one of the holders answered, or else the record's epoch.
     pub epoch: Epoch,
     /// The highest number of a list or a recovery, on any branch.
     pub last_number: u64,
@@ -124,6 +131,30 @@ impl Evidence {
 
     /// `named` are the hashes of the newest rosters of branches, of any reach, that the operator knows to be true.
     pub fn weigh_named(&self, known: &Rosters, named: &[Digest]) -> Result<Finding, Lacking> {
+        let finding = self.find(known, named)?;
+        let (slot, holders, needed) =
+            (finding.record.entry.slot, finding.holders.len(), finding.needed);
+        if holders < needed { Err(Lacking::Holders { slot, holders, needed }) } else { Ok(finding) }
+    }
+
+    /// The same, for an operator who will rebuild the seats of lost stations afterwards (K9). A rebuild needs
+    /// a quorum of witnesses, so the recovery must come first, however few holders are left.
+    pub fn weigh_before_a_rebuild(
+        &self,
+        known: &Rosters,
+        named: &[Digest],
+    ) -> Result<Finding, Lacking> {
+        let finding = self.find(known, named)?;
+        let state = &finding.record.state;
+        // The recovery would drop a sharing whose entry is withheld, and the oldest is the confirmed one.
+        let oldest = state.sharings.iter().find(|it| state.is_rebuildable(it));
+        let is_shown = oldest.is_some_and(|it| self.entries.iter().any(|own| own.id() == it.id));
+        (is_shown || finding.holders.len() >= finding.needed)
+            .then_some(finding)
+            .ok_or(Lacking::Parts)
+    }
+
+    fn find(&self, known: &Rosters, named: &[Digest]) -> Result<Finding, Lacking> {
         let mut branches = self.branches(known);
         let is_proved = |it: &&Erasure| branches.iter().any(|chain| it.check(chain) == Ok(true));
         let mut records = Vec::new();
@@ -163,19 +194,17 @@ impl Evidence {
         let best = held.max_by_key(|(holders, needed)| (holders.len() >= *needed, holders.len()));
         let (holders, needed) =
             best.unwrap_or((BTreeMap::new(), rosters.newest().quorum().honest_alone()));
-        let slot = record.entry.slot;
-        if holders.len() < needed {
-            return Err(Lacking::Holders { slot, holders: holders.len(), needed });
-        }
         let (holders, mut epochs): (Vec<_>, Vec<_>) = holders.into_iter().unzip();
         epochs.sort_unstable();
-        let (epoch, record) = (epochs[epochs.len() / 2], record.clone());
+        let recorded = rosters.schedule().epoch_at(record.entry.time_ms);
+        let (epoch, record) = (*epochs.get(epochs.len() / 2).unwrap_or(&recorded), record.clone());
         Ok(Finding {
             rosters,
             dropped: branches,
             rivals,
             record,
             holders,
+            needed,
             epoch,
             last_number,
             seen,

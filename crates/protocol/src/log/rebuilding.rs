@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use basin_reading::{Epoch, NodeKey};
 
 use super::{Log, PartPlace, SharingRef, State};
+use crate::machine::Ledger;
 use crate::orders::Step;
 use crate::roster::{Bequest, Rosters};
 use crate::seats::{Seat, Seats};
@@ -16,6 +17,8 @@ use crate::seats::{Seat, Seats};
 const LOST_EPOCHS: u64 = 12;
 /// Every station speaks once an epoch. The operator is warned after so many without a word.
 const AWAY_EPOCHS: u64 = 3;
+/// The next heir of a list has so many epochs from the last one's date to be seated.
+const NEXT_HEIR_EPOCHS: u64 = 3;
 
 #[derive(Default)]
 pub(super) struct Silences {
@@ -126,6 +129,21 @@ impl Log {
                     && self.heard_of_the_lost(rosters, it).is_empty()
             })
         })
+    }
+
+    /// Whether a dark reach is in the middle of its rebuild, and so gets no level and no sharing in this epoch.
+    /// Heirs are seated one at a time, and the liars would set a level with the first while honest seats are empty.
+    pub fn awaits_more_heirs(&self, rosters: &Rosters, ledger: &dyn Ledger, epoch: Epoch) -> bool {
+        let roster = rosters.newest();
+        if roster.bequest().is_none() {
+            return false;
+        }
+        let list = self.live_list(rosters, roster.schedule.tick_ms(epoch));
+        let mut steps = list.into_iter().flat_map(|it| &it.statement.steps);
+        let has_more = steps.any(|it| it.change.bequest().and(it.change.seat_in(roster)).is_some());
+        let end = roster.from_epoch + if has_more { NEXT_HEIR_EPOCHS } else { 0 };
+        let mut recent = epoch.saturating_sub(LOST_EPOCHS)..epoch;
+        epoch < end && recent.all(|it| ledger.signed_mm(it).is_none())
     }
 
     /// Whether the adopted list leaves this node a share. It need not have posted a key to be seated

@@ -211,6 +211,9 @@ impl Witness {
         if scale_in_doubt_from(&view.known.rosters, &view.known.log).is_some_and(|it| it <= epoch) {
             return None;
         }
+        if view.known.log.awaits_more_heirs(&view.known.rosters, view.ledger, epoch) {
+            return None;
+        }
         let round_begins_ms = Epochs(view).first_round(epoch)?.start;
         open.prevote_at_ms = Some(round_begins_ms).filter(|it| *it > view.now.unix_ms);
         open.has_prevoted = open.prevote_at_ms.is_none();

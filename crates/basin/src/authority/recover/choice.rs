@@ -23,7 +23,7 @@ pub async fn worth_recovering(all: Vec<Register>, servers: &[String]) -> Result<
             ReachPhase::Open => true,
             ReachPhase::Closing | ReachPhase::AwaitingLastPage => {
                 let warn = |why: &_| note(format_args!("warning: {why:#}"));
-                collect(&courier, servers).await.inspect_err(warn).is_ok()
+                collect(&courier, servers, Default::default()).await.inspect_err(warn).is_ok()
             }
             ReachPhase::Closed => false,
         };

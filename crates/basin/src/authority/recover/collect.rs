@@ -12,6 +12,7 @@ use basin_reading::Member;
 use futures_util::future::join_all;
 
 use super::choice::worth_recovering;
+use super::losses::Losses;
 use crate::authority::bundle::{Bundle, Chain};
 use crate::authority::register::Register;
 use crate::authority::witness_client::{Courier, in_each};
@@ -31,6 +32,8 @@ pub struct CollectArgs {
     /// How long to wait for enough witnesses and stations
     #[arg(long, default_value_t = 60)]
     timeout_s: u32,
+    #[command(flatten)]
+    losses: Losses,
 }
 
 impl CollectArgs {
@@ -42,7 +45,7 @@ impl CollectArgs {
         }
         let collected = in_each(registers, async |register| {
             let courier = Courier::new(register, &self.server, patience).await?;
-            Ok((Chain::of(&courier.register)?, collect(&courier, &self.server).await?))
+            Ok((Chain::of(&courier.register)?, collect(&courier, &self.server, self.losses).await?))
         });
         Bundle::Evidence(collected.await?).write(&self.output)?;
         let name = self.output.display();
@@ -52,7 +55,7 @@ impl CollectArgs {
 }
 
 /// Asks until the evidence is enough to sign on. Liars may answer first, so every station has a period.
-pub async fn collect(courier: &Courier, servers: &[String]) -> Result<Evidence> {
+pub async fn collect(courier: &Courier, servers: &[String], losses: Losses) -> Result<Evidence> {
     let (known, roster) = (courier.register.rosters(), courier.register.newest());
     let mut addresses = BTreeSet::from_iter(servers.iter().cloned());
     addresses.extend(roster.witnesses.iter().map(|it| it.http.clone()));
@@ -66,16 +69,20 @@ pub async fn collect(courier: &Courier, servers: &[String]) -> Result<Evidence> 
             evidence.include(shown, roster.schedule.epoch_at(now_ms()));
         }
         let needed = roster.witness_quorum().one_honest();
-        let lack = match evidence.weigh(known) {
+        let lack = match losses.weigh(&evidence, known, &[]) {
             _ if answered.len() < needed => format!(
                 "{} of its witnesses answer, and a recovery needs {needed}. Start one more, if need \
                  be on a new machine with a backup of its identity.key",
                 answered.len()
             ),
             Ok(it) if it.holders.len() == roster.stations.len() => return Ok(evidence),
+            // Every station that is left must have had time to show a later record.
+            Ok(it) if it.holders.len() < it.needed && began.elapsed() < 3 * period => {
+                "some stations may not have answered yet".into()
+            }
             Ok(_) if began.elapsed() > period || courier.is_out_of_time() => return Ok(evidence),
             Ok(_) => "some stations have not answered yet".into(),
-            Err(lacking) => format!("{lacking}, and check the clock here"),
+            Err(lacking) => format!("{lacking}. If they are up, check the clock here"),
         };
         if courier.is_out_of_time() {
             bail!("{} cannot be recovered yet: {lack}", courier.reach);

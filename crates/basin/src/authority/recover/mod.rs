@@ -7,6 +7,7 @@
 mod choice;
 mod collect;
 mod countersign;
+mod losses;
 mod order;
 mod send;
 mod sign;

@@ -1,7 +1,7 @@
 //! Gathering a recovery's countersignatures, handing it in, and seeing the reach sign again (O14).
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use basin_api::wire::StatusJson;
@@ -12,6 +12,7 @@ use basin_protocol::statement::Signed;
 use basin_reading::{Epoch, Member, Signature};
 use futures_util::future::join_all;
 
+use super::losses::Losses;
 use super::order::Checked;
 use crate::authority::delivery::Delivery;
 use crate::authority::erasure::conclude;
@@ -19,6 +20,9 @@ use crate::authority::proofs::Proofs;
 use crate::authority::register::{Register, own_copy};
 use crate::authority::witness_client::{Courier, in_each};
 use crate::shared::system::{note, say};
+
+/// A reach that has enough shares signs within so many periods of taking its recovery.
+const PERIODS_TO_SIGN: u32 = 8;
 
 #[derive(clap::Args)]
 pub struct SendArgs {
@@ -30,6 +34,8 @@ pub struct SendArgs {
     /// How long to wait. The countersignatures stand after that, and the same command carries on
     #[arg(long, default_value_t = 180)]
     timeout_s: u32,
+    #[command(flatten)]
+    losses: Losses,
 }
 
 impl SendArgs {
@@ -39,15 +45,26 @@ impl SendArgs {
         let sent = in_each(Checked::read_all(&self.order)?, async |order| {
             let register = own_copy(order.register.clone(), kept.as_deref())?;
             let servers = Vec::from_iter(order.countersigners().map(|it| it.http.clone()));
-            send(&mut Courier::new(register, &servers, patience).await?, &order).await
+            send(&mut Courier::new(register, &servers, patience).await?, &order, self.losses).await
         });
         sent.await.map(drop)
     }
 }
 
 /// Returns once the reach has signed a reading under the recovery, and has repeated the evictions that it undid.
-pub async fn send(courier: &mut Courier, order: &Checked) -> Result<()> {
-    resume(courier, order).await?;
+/// A reach that has lost its stations can do neither, so it is enough that its witnesses hold the recovery.
+pub async fn send(courier: &mut Courier, order: &Checked, losses: Losses) -> Result<()> {
+    if !resume(courier, order, losses).await? {
+        let evictions =
+            order.evictions.as_ref().map(|_| ", and vacate again the seats that it names");
+        note(format_args!(
+            "{}: the witnesses have taken the recovery, and nothing is signed yet. Now rebuild the lost \
+             stations' seats{}: see docs/runbooks/rebuild-a-reach.md",
+            courier.reach,
+            evictions.unwrap_or_default()
+        ));
+        return Ok(());
+    }
     let Some(list) = &order.evictions else { return Ok(()) };
     let every_step = Vec::from_iter(0..list.statement.steps.len());
     let delivery = Delivery::new(list, order.amendment.generation);
@@ -55,7 +72,8 @@ pub async fn send(courier: &mut Courier, order: &Checked) -> Result<()> {
     conclude(courier, &generations, &list.statement.without).await
 }
 
-async fn resume(courier: &mut Courier, order: &Checked) -> Result<()> {
+/// Returns whether the reach has signed.
+async fn resume(courier: &mut Courier, order: &Checked, losses: Losses) -> Result<bool> {
     let (reach, number) = (courier.reach, order.recovery.number);
     if courier.register.newest().recovery() < number {
         let (amendment, mut rosters) =
@@ -73,6 +91,8 @@ async fn resume(courier: &mut Courier, order: &Checked) -> Result<()> {
     let amendment = amendment.with_context(|| format!("{reach} has taken another recovery"))?;
     let entries = order.entries.iter().map(|it| Request::Entry(Box::new(it.clone())).into());
     let parts = Vec::from_iter([Order::Amend(amendment)].into_iter().chain(entries));
+    let period = Duration::from_millis(courier.register.rosters().schedule().period_ms);
+    let gives_up_at = Instant::now() + PERIODS_TO_SIGN * period;
     loop {
         let state = courier.state();
         let is_resumed = state.orders.number >= number && !state.awaits_resumption();
@@ -80,7 +100,13 @@ async fn resume(courier: &mut Courier, order: &Checked) -> Result<()> {
             join_all(order.countersigners().map(|it| hand_in(courier, it, &parts))).await;
         } else if let Some(epoch) = first_reading(courier, order).await {
             note(format_args!("{reach}: recovered. The same key has signed epoch {epoch}"));
-            return Ok(());
+            return Ok(true);
+        }
+        if losses.despite_lost_stations
+            && state.orders.number >= number
+            && gives_up_at < Instant::now()
+        {
+            return Ok(false);
         }
         let what = match is_resumed {
             true => "a reading, which takes a quorum of the witnesses and of the stations",

@@ -8,6 +8,7 @@ use basin_protocol::disaster_recovery::{Draft, Evidence, Finding, Wishes};
 use basin_protocol::statement::Digest;
 use basin_reading::Member;
 
+use super::losses::Losses;
 use super::order::{Checked, hash};
 use super::words;
 use crate::authority::bundle::{Bundle, Chain, RecoveryOrder};
@@ -36,6 +37,8 @@ pub struct Terms {
     /// The key that a dropped branch of the rosters has made the authority, if one has
     #[arg(long, value_name = "FILE")]
     second_authority: Vec<PathBuf>,
+    #[command(flatten)]
+    pub losses: Losses,
     // Gains signing without a terminal. Off, since the operator must read what it vouches for. Turn it
     // on in a rehearsed script. No gain was measured (journal/keys/recovering-a-reach.md).
     /// Vouch and sign without being asked
@@ -144,12 +147,12 @@ impl Terms {
     }
 
     fn weigh(&self, evidence: &Evidence, known: &Register) -> Result<Finding> {
-        let finding = evidence.weigh(known.rosters())?;
+        let finding = self.losses.weigh(evidence, known.rosters(), &[])?;
         let tips = finding.dropped.iter().chain([&finding.rosters]).map(|it| it.newest().scope);
         let is_named =
             |tip: &Digest| self.branch.iter().any(|it| it.eq_ignore_ascii_case(&tip.to_string()));
         let finding =
-            evidence.weigh_named(known.rosters(), &Vec::from_iter(tips.filter(is_named)))?;
+            self.losses.weigh(evidence, known.rosters(), &Vec::from_iter(tips.filter(is_named)))?;
         ensure!(finding.rivals.is_empty(), words::rivals(&finding));
         Ok(finding)
     }

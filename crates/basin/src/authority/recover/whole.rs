@@ -60,7 +60,7 @@ impl WholeArgs {
         let reaches = in_each(&mut couriers, async |courier| {
             // That hands in a recovery which an interrupted run has only saved.
             courier.ask().await?;
-            let evidence = collect(courier, &servers).await?;
+            let evidence = collect(courier, &servers, self.terms.losses).await?;
             // A newcomer is given the key that this proves.
             for head in &evidence.heads {
                 courier.proofs.take_record(courier.register.rosters(), &encode(head));
@@ -89,8 +89,10 @@ impl WholeArgs {
             hash(&orders),
             path = path.display()
         );
-        in_each(couriers.iter_mut().zip(&orders), async |(it, order)| send(it, order).await)
-            .await?;
+        in_each(couriers.iter_mut().zip(&orders), async |(it, order)| {
+            send(it, order, self.terms.losses).await
+        })
+        .await?;
         note(format_args!("Recovered in {:.1} s.", began.elapsed().as_secs_f32()));
         Ok(())
     }

@@ -28,7 +28,7 @@ pub fn show(orders: &[RecoveryOrder]) -> Result<()> {
 }
 
 pub fn draft(register: &Register, draft: &Draft) -> String {
-    let Finding { record, holders, epoch, dropped, rosters, .. } = &draft.finding;
+    let Finding { record, holders, needed, epoch, dropped, rosters, .. } = &draft.finding;
     let mut lines = lines(register, &draft.recovery);
     lines.push(format!(
         "  The log resumes from record {}, of {}. At {}, {} stations held its shares.",
@@ -37,6 +37,12 @@ pub fn draft(register: &Register, draft: &Draft) -> String {
         show::time(rosters.schedule().tick_ms(*epoch)),
         holders.len()
     ));
+    if holders.len() < *needed {
+        lines.push(format!(
+            "  It takes {needed} to sign. YOU VOUCH that the other stations are lost for good. No reading \
+             comes until you rebuild their seats."
+        ));
+    }
     if draft.takes_a_page_back {
         lines.push(
             "  It takes back a page that is not signed, and that leaves a reading out.".into(),
