@@ -7,6 +7,7 @@ import re
 import shutil
 import subprocess
 import time
+from datetime import UTC, datetime
 from pathlib import Path
 
 from support.basin import SmallBasin, small_basin
@@ -59,6 +60,15 @@ def test_the_crest_of_an_outage_reaches_the_relay_though_the_stations_crash(tmp_
         epoch = wait_for("every station's crest", lambda: crests(basin))[0]["epoch"]
         served = get_json(basin.url(f"/v1/reaches/r01/epochs/{epoch}/reports"))
         assert "level_mm" not in served and served["reports"][0]["level_mm"] == 7000
+
+        # A step that begins with an epoch without reports still gives the crest.
+        path = f"/v1/reaches/r01/reports?from={int(epoch) - 4}&to={epoch}&raw=yes"
+        held = {it["epoch"] for it in get_json(basin.url(path))}
+        bare = max(set(range(int(epoch) - 4, int(epoch))) - held)
+        start = datetime.fromtimestamp(served["time_ms"] / 1000 - (int(epoch) - bare), UTC)
+        span = [f"--from={start.isoformat()}", "--step=600"]
+        stepped = subprocess.run([BASIN, "reports", basin.directory, *span], capture_output=True)
+        assert b",7000," in stepped.stdout, stepped.stderr
 
 
 def test_a_crest_outlasts_power_cuts_while_it_is_kept_and_once_it_is_sent(tmp_path: Path) -> None:

@@ -2,6 +2,8 @@
 
 import contextlib
 import json
+import ssl
+import subprocess
 import threading
 from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -149,3 +151,19 @@ def test_the_page_waits_for_the_all_clear_and_a_refused_notice_holds_back_no_oth
         wait_for("the refused notice", lambda: agency.told()[1:] == [("alert", "Flood watch")])
         assert [it["superseded"] for it in agency.taken] == [False, True]
         wait_for("its delivery", lambda: "notices" not in warnings(basin))
+
+
+def test_a_certificate_that_is_an_authoritys_gets_advice(tmp_path: Path, monkeypatch) -> None:
+    cert, key = tmp_path / "cert.pem", tmp_path / "key.pem"
+    make = "req -x509 -newkey rsa:2048 -nodes -subj /CN=agency -addext subjectAltName=IP:127.0.0.1"
+    subprocess.run([program("openssl"), *make.split(), "-keyout", key, "-out", cert], check=True)
+    monkeypatch.setenv("SSL_CERT_FILE", str(cert))
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(cert, key)
+    with tcp_gauge(3500) as gauge, small_basin(tmp_path) as basin, agency_of(basin) as agency:
+        agency.socket = tls.wrap_socket(agency.socket, server_side=True)
+        settings = basin.directory / "residents.toml"
+        settings.write_text(settings.read_text().replace("http://127", "https://127"))
+        basin.use_sensor(gauge.sensor())
+        basin.up()
+        wait_for("the advice", lambda: "CA:FALSE" in warnings(basin))

@@ -62,7 +62,17 @@ pub enum ClientError {
 
 /// Names the innermost cause, such as "Connection refused".
 fn transport(error: &(dyn std::error::Error + 'static)) -> ClientError {
-    error.source().map_or_else(|| ClientError::Transport(error.to_string()), transport)
+    error.source().map_or_else(|| ClientError::Transport(in_plain_words(error)), transport)
+}
+
+/// `openssl req -x509` makes such a certificate unless it is told otherwise, and most other clients take it.
+fn in_plain_words(cause: &dyn std::error::Error) -> String {
+    match cause.to_string() {
+        words if words.contains("CaUsedAsEndEntity") => {
+            "its self-signed certificate must be made with basicConstraints=CA:FALSE".into()
+        }
+        words => words,
+    }
 }
 
 fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, ClientError> {

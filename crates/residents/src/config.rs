@@ -319,7 +319,19 @@ fn polygon(text: &str) -> Result<String, String> {
     if crosses_itself(&points) {
         return Err("the polygon crosses itself: list its points in order around the area".into());
     }
+    if !has_an_area(&points) {
+        return Err("the polygon is only a line, and holds nobody: draw it around the area".into());
+    }
     Ok(written.join(" "))
+}
+
+fn has_an_area(points: &[[f64; 2]]) -> bool {
+    // About a square metre at the equator, and far more than rounding leaves of a line.
+    const LEAST_SQUARE_DEGREES: f64 = 1e-10;
+    let from_first = |at: [f64; 2]| [at[0] - points[0][0], at[1] - points[0][1]];
+    let edges = points.windows(2).map(|it| [it[0], it[1]].map(from_first));
+    let twice: f64 = edges.map(|[a, b]| a[0] * b[1] - a[1] * b[0]).sum();
+    twice.abs() / 2.0 >= LEAST_SQUARE_DEGREES
 }
 
 /// Consumers disagree on what lies inside such an outline, and some drop the whole alert.
@@ -375,6 +387,18 @@ mod tests {
             let error = Config::parse(&EXAMPLE.replace(good, wrong)).unwrap_err();
             assert!(error.contains(clue), "{error}");
         }
+    }
+
+    #[test]
+    fn a_polygon_without_an_area_is_refused() {
+        for line in [
+            "30.05,-99.20 30.05,-99.15 30.05,-99.10 30.05,-99.20",
+            "51.1,-1.1 51.2,-1.2 51.4,-1.4 51.1,-1.1",
+            "51,1 51,2 52,2 51,2 51,1",
+        ] {
+            assert!(polygon(line).unwrap_err().contains("only a line"), "{line}");
+        }
+        assert!(polygon("70,20 70,20.0005 70.0002,20 70,20").is_ok());
     }
 
     #[test]

@@ -85,6 +85,16 @@ fn the_warnings_of_nodes_that_work_are_quoted_once_each() {
 }
 
 #[test]
+fn a_stations_old_complaint_of_a_witness_that_hears_it_again_is_left_out() {
+    let mut report = report(0);
+    report.stations[0].word.as_mut().unwrap().vitals.warnings[0] =
+        Some(Warning::Unreachable { name: "s11".into(), trouble: "its address".into() });
+    assert_eq!(agreed(report.clone()).condition(), "good");
+    let deaf = HealthReport { current: report.current.without(Seats::all(1)), ..report.clone() };
+    assert!(beside(Ok(deaf), 0, report).notes.iter().any(|it| it.contains("cannot reach s11")));
+}
+
+#[test]
 fn a_warning_that_names_a_dead_witness_is_shown_if_it_says_more_than_that() {
     let mut report = report(0);
     report.vitals.warnings[0] = Some(Warning::Unsure {

@@ -12,7 +12,7 @@ use basin_protocol::health::{
 };
 use basin_protocol::report::Attested;
 use basin_protocol::roster::{KnownRoster, Rosters};
-use basin_reading::warning::Warning;
+use basin_reading::warning::{Warning, harmless};
 use basin_reading::{Epoch, Member, NodeKey};
 use serde::{Serialize, Serializer};
 use serde_json::json;
@@ -203,8 +203,20 @@ impl<'a> Jury<'a> {
             .or_else(|| self.jurors.iter().copied().find_map(cause));
         let since_ms = self.verdict(|it| Some(agreeing(it).map_or(self.now_ms, |it| it.since_ms)));
         let word = |it: Juror<'a>| it.of_station(key)?.word.as_ref();
-        let says = self.common(|it| Some(&word(it)?.vitals)).cloned();
+        let mut says = self.common(|it| Some(&word(it)?.vitals)).cloned();
         let is_current = |it: Juror| Some(it.report.current.contains(it.roster.station_seat(key)?));
+        // A station rations its words, so it may take back a complaint minutes after the witness hears it again.
+        let hears_it = |witness: &&Member| {
+            self.jurors.iter().any(|it| it.key == witness.key && is_current(*it) == Some(true))
+        };
+        for witness in self.roster.witnesses.iter().map(|it| &**it).filter(hears_it) {
+            let reached = harmless(&witness.name, 64).into();
+            for warning in says.iter_mut().flat_map(|it| &mut it.warnings) {
+                warning.take_if(
+                    |it| matches!(it, Warning::Unreachable { name, .. } if *name == reached),
+                );
+            }
+        }
         StationView {
             name: name.clone(),
             state,

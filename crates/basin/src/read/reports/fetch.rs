@@ -1,5 +1,6 @@
 //! Fetching reports from a reach's relays, and keeping only what the reach's key bears out.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
@@ -83,8 +84,26 @@ impl Relays {
 
     pub fn batches(&self, epochs: Range<Epoch>, every: u64) -> impl Stream<Item = Result<Batch>> {
         let (length, end) = (every * MAX_REPORT_EPOCHS_PER_ANSWER, epochs.end);
-        let batch = move |start| self.batch(start..end.min(start + length), every);
+        let batch = move |start| self.steps(start..end.min(start + length), every);
         stream::iter(epochs.step_by(length as usize)).map(batch).buffered(BATCHES_AT_ONCE)
+    }
+
+    /// The first epoch of each step, or else another. Of an outage, stations keep the reports of only some epochs.
+    async fn steps(&self, epochs: Range<Epoch>, every: u64) -> Result<Batch> {
+        let mut batch = self.batch(epochs.clone(), every).await?;
+        let step_of = |json: &ReportsJson| (json.outcome.epoch - epochs.start) / every;
+        let mut steps = BTreeMap::from_iter(batch.epochs.drain(..).map(|it| (step_of(&it), it)));
+        let mut rest = if every > 1 { epochs.clone() } else { 0..0 };
+        while let Some(from) = rest.find(|it| !steps.contains_key(&((it - epochs.start) / every))) {
+            rest.start = epochs.end.min(from + MAX_REPORT_EPOCHS_PER_ANSWER);
+            let mut all = self.batch(from..rest.start, 1).await?;
+            // The highest comes first, since it is the crest that people look for.
+            all.epochs.sort_by_key(|it| Reverse(it.reports.iter().map(|it| it.level_mm).min()));
+            all.epochs.into_iter().for_each(|it| _ = steps.entry(step_of(&it)).or_insert(it));
+            batch.unproved += all.unproved;
+            batch.failures.extend(all.failures);
+        }
+        Ok(Batch { epochs: steps.into_values().collect(), ..batch })
     }
 
     /// Asks one relay after another, until it has the reading and every station's report of every epoch.
