@@ -1,4 +1,4 @@
-"""What the residents' page says of floods that only brackets prove, and of a closed reach."""
+"""What the residents' page says of floods that only brackets prove."""
 
 import re
 
@@ -94,16 +94,3 @@ def test_a_rise_that_only_brackets_prove_is_drawn_and_outlasts_the_relay(browser
         expect(warning).to_contain_text(
             re.compile("⚠.* ago.* at 6.50\u00a0m, and it may have changed")
         )
-
-
-def test_the_warning_of_a_closed_reach_says_that_measuring_has_ended(browser, river, tmp_path):
-    gauge, basin = river
-    gauge.registers = [6500]
-    wait_for("the warning", lambda: newest_alert(basin)["title"])
-    (orders := tmp_path / "close.csv").write_text("action,reach,value\nclose,r01,for-good\n")
-    basin.command("swap", f"--list={orders}")
-    with browser.new_page() as page:
-        page.goto(basin.url("/"))
-        expect(page.locator("#warning-r01")).to_contain_text("Measuring has ended")
-        assert "lifts it" not in page.locator("#warning-r01").inner_text()
-    assert b"Measuring has ended" in get(basin.url("/"))

@@ -8,6 +8,6 @@
 
 **Fix.** The alerts' time stops at the closing, and settings that are changed afterwards cause no message. The page says that measuring has ended.
 
-**Tests.** `a_closed_reach_gets_no_message_that_is_dated_after_its_closing`, `test_the_warning_of_a_closed_reach_says_that_measuring_has_ended`.
+**Tests.** `a_closed_reach_gets_no_message_that_is_dated_after_its_closing`, `test_the_last_warning_of_a_closed_reach_expires`.
 
 **Cost.** None.
