@@ -59,9 +59,27 @@ fn o16_a_witness_that_has_missed_the_closing_learns_of_it_from_those_at_rest() {
     world.restart(8);
     world.run_epochs(3);
     assert!(holds_a_secret(&world, 8), "it waits for the last page");
-    world.set_clock(8, 24 * 60 * MINUTE_MS as i64);
-    world.run_epochs(2);
+    run_to(&mut world, end + 17_280 + 40);
     assert!(!holds_a_secret(&world, 8));
+}
+
+#[test]
+fn o16_clocks_that_jump_or_start_days_ahead_do_not_end_a_closing_reach_early() {
+    for restarts in [false, true] {
+        let mut world = World::signing(Plan::of(4, 5));
+        let end = close(&mut world);
+        world.run_epochs(2);
+        for offset_ms in [2 * 24 * 60 * MINUTE_MS as i64, 0] {
+            for id in 0..3 {
+                world.set_clock(id, offset_ms);
+                restarts.then(|| world.restart(id));
+            }
+            world.run_epochs(4);
+        }
+        assert!(world.epoch() < end && (0..4).all(|id| holds_a_secret(&world, id)));
+        run_to(&mut world, end + 30);
+        assert!(world.node(4).disk.pages.contains_key(&(end - Page::EPOCHS)), "{restarts}");
+    }
 }
 
 #[test]

@@ -74,7 +74,9 @@ impl Node {
     }
 
     pub(super) fn answer_late_reports(&mut self, turn: &mut Turn) {
-        self.late_senders.retain(|station, _| self.known.peers.contains_key(station));
+        // A witness at rest has no peers, and hears only its last roster's members (O16).
+        let is_at_rest = self.winding.is_at_rest;
+        self.late_senders.retain(|station, _| is_at_rest || self.known.peers.contains_key(station));
         for (station, sender) in &mut self.late_senders {
             let is_saved = |_: &mut Epoch| turn.ledger.has_saved_late_reports(station);
             if let Some(last) = sender.unanswered.take_if(is_saved) {

@@ -71,6 +71,16 @@ impl Record {
         self.hours.is_empty()
     }
 
+    pub fn has_any_before(&self, end: Epoch) -> bool {
+        self.hours.values().flatten().next().is_some_and(|it| it.epoch < end)
+    }
+
+    /// Drops the entries of epochs that a closed reach never has (O16).
+    pub fn end_before(&mut self, end: Epoch) -> Vec<Action> {
+        let hours = Vec::from_iter(self.hours.keys().copied());
+        hours.into_iter().filter_map(|hour| self.retain(hour, |it| it.epoch < end)).collect()
+    }
+
     /// Whether a report of this epoch may exist already. That takes a clock that has gone back.
     pub fn has_signed(&self, schedule: Schedule, epoch: Epoch) -> bool {
         let hour = self.hours.get(&hour_of(schedule, epoch));

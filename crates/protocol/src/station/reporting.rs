@@ -146,6 +146,18 @@ impl Station {
         self.record.send(view, &self.identity, self.reporter.last_forgotten(at), savers)
     }
 
+    /// The closing has passed, and bounds the record. So this needs nobody's word for the time (O16).
+    pub fn send_the_last_record(&mut self, view: View, end: Epoch) -> Vec<Effect> {
+        let at = standing(view, view.epoch());
+        if !at.is_reminded {
+            return Vec::new();
+        }
+        let savers = view.known.rosters.newest().witness_quorum().one_honest();
+        let dropped = self.record.end_before(end).into_iter().map(Effect::Act);
+        let doubted = self.reporter.last_forgotten(at);
+        dropped.chain(self.record.send(view, &self.identity, doubted, savers)).collect()
+    }
+
     /// Δ before the last call, a member without the epoch's outcome says that it has waited (A2).
     pub(super) fn say_waited(&mut self, view: View) -> Option<Effect> {
         self.waited_at_ms.take_if(|at_ms| *at_ms <= view.now.unix_ms)?;
