@@ -1,0 +1,13 @@
+# Bug 1202: stations on slow clocks report today's level for past epochs
+
+**Found by** an independent test of the core.
+
+**How it showed.** All stations lost power, and the witnesses marked the epochs `missed`. The river rose from 1 m to 7 m just before the stations came back, with clocks that went on from where they had stopped.
+The relay then served every station's signed report of 7 m for an epoch long before the rise, when all of them were off. The reports stay after the clocks are set right.
+The stations were in touch with five witnesses whose clocks were right, so this is not the unchecked clock of a station that is cut off. It breaks P73, by which a node with a wrong clock is only out, and rule A9.2. It also showed with 30 stations at the default period.
+
+**Cause.** That of [bug 1201](bug-1201-slow-clock-erases-a-record.md). The old `missed` lets the station report for the past epoch. That epoch has no reading, so the report enters the record, and the witnesses take it as a late one.
+
+**Fix.** Open. A station that the witnesses' clocks show to be behind must keep no entry by its own clock.
+
+**Test.** `test_known_issue_stations_on_slow_clocks_report_no_new_level_for_the_past` in `interop/test_records_and_clocks.py`.
