@@ -130,12 +130,7 @@ def test_known_issue_unsent_orders_are_voided_in_a_reach_that_a_backup_lacks(tmp
         raise Revived
 
 
-class NoEvidence(Exception):
-    """The reach that has a key cannot be recovered by the runbook."""
-
-
-@pytest.mark.xfail(strict=True, raises=NoEvidence, reason="every charter must have a key")
-def test_known_issue_a_reach_is_recovered_beside_one_that_awaits_its_founding(tmp_path):
+def test_a_reach_is_recovered_beside_one_that_awaits_its_founding(tmp_path):
     with commissioned(tmp_path) as basin:
         basin.admit("r02-s01", "r02-s02", "r02-s03")
         basin.kill("r02-s03")
@@ -146,9 +141,8 @@ def test_known_issue_a_reach_is_recovered_beside_one_that_awaits_its_founding(tm
         basin.kill("w1", "w2")
         basin.run("recover", "collect", "desk/r01.toml", "-o", "alone")
         collected = basin.attempt("recover", "collect", "desk", "-o", "all", "--timeout-s=10")
-    if "r02 cannot be recovered yet" in collected.stderr and not (tmp_path / "all").exists():
-        raise NoEvidence(collected.stderr)
-    assert (tmp_path / "all").exists(), collected.stderr
+    assert collected.returncode == 0 and (tmp_path / "all").exists(), collected.stderr
+    assert "r02 is left out" in collected.stderr and "r01 is left out" not in collected.stderr
 
 
 class Unhealthy(Exception):

@@ -6,6 +6,8 @@
 
 **Cause.** `CollectArgs::run` in `authority/recover/collect.rs` fails unless every charter gives evidence. Leaving out closed reaches would not cure this.
 
-**Fix.** Open. Write the evidence of the reaches that have it, and name the others. Say that a reach without a key needs a new charter.
+**Fix.** Both forms of the command leave out a reach whose key no witness shows, and for which 10 s bring no evidence. They name it, and say that it needs a new charter. Witnesses that lost their disks show no key either, so this holds only beside a reach that is known to have one.
 
-**Test.** `test_known_issue_a_reach_is_recovered_beside_one_that_awaits_its_founding`. It passes if `r02` is founded first.
+**Test.** `test_a_reach_is_recovered_beside_one_that_awaits_its_founding`.
+
+**Cost.** 10 s, where there is such a reach.

@@ -278,7 +278,7 @@ impl Reach {
 }
 
 /// The key by the newest record that the witnesses have settled (K4).
-async fn proven_key(client: &Client, rosters: &Rosters, servers: &[&str]) -> Option<GroupKey> {
+pub async fn proven_key(client: &Client, rosters: &Rosters, servers: &[&str]) -> Option<GroupKey> {
     let path = format!("/v1/reaches/{}/proofs/key", rosters.charter().reach);
     let answers = join_all(servers.iter().map(|it| client.get_json::<ProofJson>(it, &path))).await;
     let records = answers.into_iter().flatten().filter_map(|it| decode(&it.proof.0).ok());
