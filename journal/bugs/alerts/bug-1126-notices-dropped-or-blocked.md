@@ -6,7 +6,7 @@
 
 **Cause.** The queue could only wait for its first notice or drop it. The client was sized for Basin's own servers.
 
-**Fix.** A refused notice stays, and a round goes on to the next. An unavailable receiver ends the round, which keeps the order. The client names itself, and takes 1 MiB of headers.
+**Fix.** A refused notice stays, and a round goes on to the next. An unavailable receiver ends the round, which keeps the order. After half a minute the newest notices are tried too, since one notice may be what brings it down. The client names itself, and takes 1 MiB of headers.
 
 **Tests.** `no_notice_is_dropped_or_reordered_however_long_the_receiver_fails`, `a_refused_notice_blocks_no_other_and_is_posted_again_as_superseded`, `interop/test_notices.py`.
 

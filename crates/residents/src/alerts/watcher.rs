@@ -17,6 +17,8 @@ use crate::stale_after_ms;
 
 /// How long a reading waits for earlier epochs, or for reports, that the relay is still fetching.
 const PATIENCE_MS: u64 = 4000;
+/// While a long gap is filled, it goes through no more epochs again than this, so that new readings seldom wait.
+const EPOCHS_A_MS: u64 = 4;
 /// So often it looks on the disk for a bracket that is newer than every reading.
 const LOOK_BACK_EVERY_MS: u64 = 60_000;
 
@@ -194,7 +196,11 @@ impl Watcher {
         }
 
         self.common.take_if(|it| it.has_renewed_too_soon(archive, latest.epoch, now_ms));
-        if let Some(epoch) = self.changed.take_if(|_| uptime_ms >= self.derived_ms + PATIENCE_MS) {
+        let pause_ms = |epoch: Epoch| {
+            PATIENCE_MS.max(latest.epoch.saturating_sub(epoch.max(from)) / EPOCHS_A_MS)
+        };
+        if let Some(epoch) = self.changed.take_if(|it| uptime_ms >= self.derived_ms + pause_ms(*it))
+        {
             // Further back than `from`, a new walk finds out how much of the past still matters.
             self.common = self
                 .common

@@ -11,6 +11,8 @@ use super::notice::Notice;
 const CONFLICT: u16 = 409;
 /// Every so many rounds try all refused notices, though the receiver has taken none. That is ten minutes.
 const FULL_ROUND_EVERY: u32 = 40;
+/// After so many rounds, which is half a minute, the oldest notice may be what keeps the receiver from answering.
+const PATIENT_ROUNDS: u32 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reply {
@@ -40,6 +42,7 @@ pub struct Rounds {
     refused: BTreeSet<String>,
     tried: BTreeSet<String>,
     is_over: bool,
+    has_refused: bool,
     has_delivered: bool,
     /// The rounds since the last one that delivered a notice.
     idle: u32,
@@ -53,7 +56,13 @@ impl Rounds {
         let is_due = |it: &Notice| {
             is_full || self.tried.is_empty() || !it.superseded || !self.refused.contains(&it.id)
         };
-        waiting.iter().find(|it| !self.is_over && !self.tried.contains(&it.id) && is_due(it))
+        let mut untried = waiting.iter().filter(|it| !self.tried.contains(&it.id));
+        if self.is_over {
+            return untried.find(|it| self.idle >= PATIENT_ROUNDS && !it.superseded);
+        }
+        // Once the order is broken, news does not wait for notices that have been refused before.
+        let news = untried.clone().find(|it| self.has_refused && !self.refused.contains(&it.id));
+        news.or_else(|| untried.find(|it| is_due(it)))
     }
 
     pub fn note(&mut self, id: &str, reply: Reply) {
@@ -61,9 +70,12 @@ impl Rounds {
         match reply {
             Reply::Taken => {
                 self.refused.remove(id);
-                self.has_delivered = true;
+                (self.has_delivered, self.is_over) = (true, false);
             }
-            Reply::Refused => _ = self.refused.insert(id.into()),
+            Reply::Refused => {
+                self.refused.insert(id.into());
+                self.has_refused = true;
+            }
             Reply::Unavailable => self.is_over = true,
         }
     }

@@ -216,6 +216,16 @@ fn a_refused_notice_blocks_no_other_and_is_posted_again_as_superseded() {
 }
 
 #[test]
+fn a_notice_that_brings_the_receiver_down_blocks_the_others_for_only_a_few_rounds() {
+    let (mut agency, mut rounds) = (restless(), Rounds::default());
+    let first = agency.outbox.waiting()[0].clone();
+    for _ in 0..6 {
+        agency.post(&mut rounds, |it| if *it == first { 502 } else { 200 });
+    }
+    assert_eq!(agency.take(), [first]);
+}
+
+#[test]
 fn a_flood_during_a_long_absence_is_told_however_slowly_it_is_copied() {
     let mut agency = Agency::new();
     agency.flow(0..10, CALM_MM);
