@@ -119,6 +119,69 @@ fn a_glitch_of_the_clock_in_an_outage_loses_no_crest_before_or_after_it() {
     }
 }
 
+/// The witnesses are away for 30 epochs, with a crest of 7,000 mm near the end. The stations then lose power,
+/// and the witnesses come back. Returns how many milliseconds ago the outage began.
+fn crest_before_a_blackout(world: &mut World) -> i64 {
+    let (witnesses, began_ms) = (world.founding_witnesses(), world.now_ms());
+    let crest = world.epoch() + 26;
+    world.set_gauge(STATION, move |epoch| Some(if epoch == crest { 7000 } else { 1000 }));
+    witnesses.iter().for_each(|id| world.pause(*id));
+    world.run_epochs(30);
+    (0..6).for_each(|id| world.crash(id));
+    witnesses.iter().for_each(|id| world.resume(*id));
+    world.run_epochs(10);
+    (world.now_ms() - began_ms) as i64
+}
+
+#[test]
+fn a_station_that_is_back_on_a_slow_clock_keeps_its_record_and_dates_no_new_level_by_that_clock() {
+    for (others_are_back, slow_epochs) in [(false, 10), (false, 30), (true, 10), (true, 30)] {
+        let mut world = World::signing(Plan::of(6, 5));
+        let (signed, ago_ms) = (watch(&mut world), crest_before_a_blackout(&mut world));
+        (1..6).filter(|_| others_are_back).for_each(|id| world.start(id));
+        let risen = world.run_epochs(3).end;
+        world.set_gauge(STATION, |_| Some(9000));
+        world.set_clock(STATION, 20_000 - ago_ms);
+        world.start(STATION);
+        world.run_epochs(slow_epochs);
+        world.set_clock(STATION, 0);
+        (1..6).filter(|_| !others_are_back).for_each(|id| world.start(id));
+        world.run_epochs(20);
+        let (signed, case) = (signed.borrow(), (others_are_back, slow_epochs));
+        assert!(signed.late.values().any(|it| *it == 7000), "the crest is lost in {case:?}");
+        assert!(signed.all.range(..risen).all(|it| *it.1 != 9000), "it is backdated in {case:?}");
+    }
+}
+
+#[test]
+fn witnesses_whose_clocks_are_far_ahead_lose_no_crest() {
+    for restarts in [false, true] {
+        let mut world = World::signing(Plan::of(6, 5));
+        let (witnesses, crest) = (world.founding_witnesses(), world.run_epochs(3).end + 15);
+        world.set_gauge(STATION, move |epoch| Some(if epoch == crest { 7000 } else { 1000 }));
+        let is_stored = Rc::new(Cell::new(false));
+        let set_clocks = |world: &mut World, offset_ms| {
+            for &id in &witnesses {
+                world.set_clock(id, offset_ms);
+                if restarts {
+                    world.restart(id);
+                }
+                let is_stored = is_stored.clone();
+                world.crash_before(id, move |action| {
+                    if let Action::LateReports(reports) = action {
+                        is_stored.update(|it| it || reports.iter().any(|it| it.1.level_mm == 7000));
+                    }
+                    false
+                });
+            }
+            world.run_epochs(30);
+        };
+        set_clocks(&mut world, 61 * 86_400_000);
+        set_clocks(&mut world, 0);
+        assert!(is_stored.get(), "the crest is lost");
+    }
+}
+
 #[test]
 fn it_forgets_nothing_until_a_quorum_of_witnesses_have_saved_it() {
     let mut world = restless_world();

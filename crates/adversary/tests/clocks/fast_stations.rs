@@ -228,7 +228,7 @@ fn t3_three_lying_witnesses_leave_no_honest_report_out() {
     }
     let (reports, yours_ms) = (tap_reports(&mut world), world.now_ms());
     for liar in world.founding_witnesses().into_iter().take(3) {
-        let lie = Message::Only { yours_ms, mine_ms: 0 }.encode();
+        let lie = Message::Only { yours_ms, mine_ms: 0, settled: 0 }.encode();
         (0..14).for_each(|id| world.inject(liar, id, lie.clone()));
     }
     world.run_to_ms(world.charter.schedule.deadline_ms(epoch) - 1);

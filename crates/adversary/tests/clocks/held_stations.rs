@@ -111,7 +111,7 @@ impl Siege {
     fn hold_all_but_the_pair(&mut self) {
         self.tell_the_time(self.honest.clone());
         self.pair.clone().for_each(|id| self.world.bear_out(&self.lying_witnesses, id));
-        let lie = Message::Only { yours_ms: self.world.now_ms(), mine_ms: 0 }.encode();
+        let lie = Message::Only { yours_ms: self.world.now_ms(), mine_ms: 0, settled: 0 }.encode();
         for id in self.pair.end..self.honest.end {
             self.lying_witnesses.iter().for_each(|&liar| self.world.inject(liar, id, lie.clone()));
         }

@@ -58,7 +58,9 @@ impl Node {
             return Ok(());
         }
         sender.heard_in = open;
-        let oldest = rosters.schedule().epoch_at(self.now_ms.saturating_sub(MAX_AGE_MS));
+        // Its own clock may be far ahead, so the age counts from an epoch that is known to have come.
+        let newest = turn.ledger.newest(0..=open).unwrap_or(0);
+        let oldest = newest.saturating_sub(MAX_AGE_MS / rosters.schedule().period_ms);
         let first = oldest.max(founding.first_epoch).max(sender.newest_taken + 1);
         let mut news = Vec::new();
         for &(epoch, report @ Report { level_mm, signature, .. }) in &late.reports {

@@ -88,7 +88,7 @@ fn a6_a_roster_is_passed_on_before_it_is_saved_but_after_a_lock_on_the_log() {
 #[test]
 fn b2_short_answers_keep_to_the_ration_with_their_headers() {
     let reach = Reach::founded(4);
-    let (mut node, answer) = (start(&reach), Message::Only { yours_ms: 1, mine_ms: 1 });
+    let (mut node, answer) = (start(&reach), Message::Only { yours_ms: 1, mine_ms: 1, settled: 0 });
     let turn = &mut Turn::new(reach.view().now, &reach.archive, &reach.known.rosters);
     (0..10_000).for_each(|_| node.serve(turn, witness(1).key(), &answer));
     let sent_bytes = turn.actions.len() * (answer.encode().len() + 66);

@@ -126,9 +126,11 @@ impl Station {
             return Vec::new();
         }
         let at @ Standing { epoch, .. } = standing(view, self.epoch);
+        let (clocks, roster) = (&view.known.clocks, view.known.rosters.at(epoch));
         if self.reporter.is_unreported(at) {
             let held_ms = view.known.rosters.schedule().period_ms / 2;
-            let is_needed = view.ledger.signed_mm(epoch).is_none();
+            let is_needed = view.ledger.signed_mm(epoch).is_none()
+                && !clocks.is_long_past(view.now, roster, epoch);
             let sample = Effect::Act(Action::SampleForTheRecord { epoch, held_ms });
             return Vec::from_iter(is_needed.then_some(sample));
         }
@@ -141,7 +143,11 @@ impl Station {
         if !at.is_reminded || !(has_outcomes || has_their_time) {
             return Vec::new();
         }
-        let quorum = view.known.rosters.at(epoch).witness_quorum();
+        // A slow clock would take the newest entries for the future's, and drop them.
+        if !clocks.is_surely_not_slow(roster) {
+            return vec![Effect::Send(roster.witness_keys(), Message::IsIt(view.now.unix_ms))];
+        }
+        let quorum = roster.witness_quorum();
         let savers = if has_outcomes { quorum.settling() } else { quorum.one_honest() };
         self.record.send(view, &self.identity, self.reporter.last_forgotten(at), savers)
     }

@@ -39,6 +39,8 @@ type Claim = Now;
 
 /// A claim may be behind the best by one part in so many of a period, before the witness asks.
 const SLACK_PARTS: u64 = 10;
+/// T3: a station's clock is *slow* if it is more than so many periods behind a witness's.
+const MAX_LAG_PERIODS: u64 = 2;
 
 #[derive(Default)]
 struct Claims {
@@ -55,6 +57,12 @@ struct Claims {
     vouched: Option<Claim>,
     /// T3: it is no later than this, by a witness's clock. `None` if that has borne the station's out.
     at_most: Option<Claim>,
+    /// T3: it is no earlier than this, by the same clock.
+    at_least: Option<Claim>,
+    /// A9: the witness's last answer showed that the station's clock is not slow, whatever the delays.
+    rules_out_slowness: bool,
+    /// A9: its newest outcome, by that answer.
+    settled: Epoch,
     /// A1: the station started no later than this, by the same clock.
     started_ms: Option<u64>,
     /// T3: when anything last came from it, by the monotonic clock.
@@ -184,6 +192,7 @@ impl Clocks {
         peer.heard_ms = Some(now.monotonic_ms);
         if is_back {
             peer.at_most = Some(Claim { unix_ms: 0, ..now });
+            peer.rules_out_slowness = false;
         }
         is_back
     }
@@ -193,6 +202,39 @@ impl Clocks {
         if let Some(peer) = self.peers.get_mut(from) {
             peer.at_most = (unix_ms < now.unix_ms).then_some(Claim { unix_ms, ..now });
         }
+    }
+
+    /// T3: the peer's clock showed `theirs_ms` when it got the question that this node asked at `asked_ms`.
+    pub fn on_answer(
+        &mut self,
+        now: Now,
+        from: &NodeKey,
+        (asked_ms, theirs_ms): (u64, u64),
+        settled: Epoch,
+    ) {
+        if let Some(peer) = self.peers.get_mut(from) {
+            (peer.at_least, peer.settled) = (Some(Claim { unix_ms: theirs_ms, ..now }), settled);
+            peer.rules_out_slowness = theirs_ms <= asked_ms + MAX_LAG_PERIODS * self.period_ms;
+        }
+    }
+
+    fn finds_it_slow(&self, now: Now, witness: &Claims) -> bool {
+        let limit_ms = now.unix_ms.saturating_add(MAX_LAG_PERIODS * self.period_ms);
+        witness.at_least.is_some_and(|it| carried(it, now) > limit_ms)
+    }
+
+    /// A9: whether an honest witness finds this station's clock slow, and has settled this epoch or a later
+    /// one. Without such an outcome, it may be the witnesses' clocks that are wrong.
+    pub fn is_long_past(&self, now: Now, roster: &Roster, epoch: Epoch) -> bool {
+        let finders = self.of(&roster.witnesses).flatten();
+        let finders = finders.filter(|it| self.finds_it_slow(now, it) && epoch <= it.settled);
+        finders.count() >= roster.witness_quorum().one_honest()
+    }
+
+    /// A9: whether an honest witness has ruled out that its clock is slow. An outcome cannot, for it may be old.
+    pub fn is_surely_not_slow(&self, roster: &Roster) -> bool {
+        let finders = self.of(&roster.witnesses).flatten().filter(|it| it.rules_out_slowness);
+        finders.count() >= roster.witness_quorum().one_honest()
     }
 
     /// A1: by the peer's clock, this node started no later than this.
@@ -224,10 +266,12 @@ impl Clocks {
         }
     }
 
-    /// T3: how long it is until so many of these witnesses bear this time out that one is honest.
+    /// T3: how long it is until so many of these witnesses bear this time out that one is honest. One that
+    /// finds the station slow bears nothing out, or today's level would be signed for a past epoch.
     pub fn early_by_ms(&self, now: Now, roster: &Roster, unix_ms: u64) -> u64 {
         let borne_out_ms = |it: Option<&Claims>| {
-            let witness = it.filter(|it| it.is_in_touch(now, self.longest_silence_ms()))?;
+            let witness = it.filter(|it| it.is_in_touch(now, self.longest_silence_ms()));
+            let witness = witness.filter(|it| !self.finds_it_slow(now, it))?;
             Some(witness.at_most.map_or(unix_ms, |bound| carried(bound, now)))
         };
         let times_ms = self.of(&roster.witnesses).filter_map(borne_out_ms);
