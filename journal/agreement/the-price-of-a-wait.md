@@ -39,4 +39,4 @@ A station that often needs a longer wait is worse off: it earns a whole one in 3
 
 234 reaches of 74 epochs made 7 of 17,316 epochs late among the worst liars, which is 40 in 100,000 and far above the model's 2.4. The three rounds had 4, 1 and 2.
 The simulator made 4 late on as many reaches of that length, all at a reach's first wait, when the liars' records are clean. So about one new reach in 50 has one late epoch, and short runs cannot show the steady rate.
-We did not keep which epochs were late on real processes, so that they have the same cause is an inference. [The manual](../../docs/performance.md#real-processes) has the commands.
+We did not keep which epochs were late on real processes, so that they have the same cause is an inference.
