@@ -9,17 +9,11 @@ import tty
 from collections.abc import Iterator
 from pathlib import Path
 
-import pytest
-
 from support.basin import small_basin
 from support.sdi12 import crc
 from support.system import BASIN, running
 
 MAX_AGE_S = 4
-
-
-class TakenForFresh(Exception):
-    """The level was older than `max_age_s` when it was given."""
 
 
 @contextlib.contextmanager
@@ -76,9 +70,7 @@ def test_a_prompt_answer_to_a_command_that_only_fetches_is_fresh(tmp_path: Path)
     assert ages and min(ages) < MAX_AGE_S
 
 
-@pytest.mark.xfail(strict=True, raises=TakenForFresh, reason="only `D` commands leave answers owed")
-def test_known_issue_a_late_answer_to_a_command_that_only_fetches_is_not_taken_for_the_next(
+def test_a_late_answer_to_a_command_that_only_fetches_is_not_taken_for_the_next(
     tmp_path: Path,
 ) -> None:
-    if ages := ages_s(tmp_path, delay_s=7, samples=6):
-        raise TakenForFresh(ages)
+    assert ages_s(tmp_path, delay_s=7, samples=6) == []

@@ -10,10 +10,6 @@ from support.basin import small_basin
 from support.system import BASIN, running
 
 
-class Misread(Exception):
-    """The station gave another level than the file holds."""
-
-
 def first_sample(tmp_path: Path, level: str) -> str:
     (file := tmp_path / "logger.csv").write_text(f"seconds;level_mm\n{time.time():.0f};{level}\n")
     with small_basin(tmp_path) as basin:
@@ -29,9 +25,5 @@ def test_a_level_may_have_an_exponent(tmp_path: Path, level: str, sample: str) -
     assert first_sample(tmp_path, level) == sample
 
 
-@pytest.mark.xfail(strict=True, raises=Misread, reason="`4E3` passes for a group of three digits")
-def test_known_issue_a_decimal_comma_before_a_short_exponent_is_read_or_refused(
-    tmp_path: Path,
-) -> None:
-    if (sample := first_sample(tmp_path, "3,4E3")).endswith(" mm") and sample != "3400 mm":
-        raise Misread(sample)
+def test_a_decimal_comma_before_a_short_exponent_is_read(tmp_path: Path) -> None:
+    assert first_sample(tmp_path, "3,4E3") == "3400 mm"

@@ -54,6 +54,7 @@ def basin(browser, tmp_path_factory):
         example = (ROOT / "examples" / "residents.toml").read_text()
         (basin.directory / "residents.toml").write_text(example.replace("r07", "r01"))
         basin.use_sensor(gauge.sensor())
+        basin.check_byte_orders(staff_mm=3900)
         basin.up()
         gauge.broken = True
         assert basin.next_outcome()["status"] == "missed"

@@ -69,6 +69,7 @@ def test_each_format_is_scaled_and_put_on_the_datum(
     gauge.registers = ModbusTcpClient.convert_to_registers(value, datatype, word_order)
     gauge.function = HOLDING_FUNCTION
     sensor = gauge.sensor(table="holding", valid=[-1e5, 1e5], **settings)
+    assert basin_says("gauge", station_file(sensor), f"--staff-mm={level_mm}")[0]
     with samples(station_file(sensor)) as lines:
         assert next(lines) == f"{level_mm} mm"
 
@@ -426,8 +427,7 @@ def test_no_station_joins_with_a_byte_order_that_may_be_wrong(gauge, tmp_path):
     assert has_joined and "byte order is unchecked" in text, text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the same bytes are a true 3,076 mm")
-def test_known_issue_a_wrong_byte_order_that_nobody_has_checked_gives_no_level(gauge, station_file):
+def test_a_wrong_byte_order_that_nobody_has_checked_gives_no_level(gauge, station_file):
     gauge.registers = [int.from_bytes((1036).to_bytes(2), "little")]
     with samples(station_file(gauge.sensor())) as lines:
         assert not soon(lines, "3076 mm")

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import subprocess
 import time
 from collections.abc import Iterator
 from http import HTTPStatus
@@ -26,6 +27,11 @@ class SmallBasin(Basin):
         """Replaces every station's trace with this `[sensor]` table."""
         for path in self.directory.glob(f"nodes/{reach}-s??/config.toml"):
             path.write_text(path.read_text().partition("[sensor]")[0] + sensor)
+
+    def check_byte_orders(self, staff_mm: int) -> None:
+        """What each station's keeper does at a Modbus gauge."""
+        for path in self.directory.glob("nodes/r??-s??/config.toml"):
+            subprocess.run([BASIN, "gauge", path, f"--staff-mm={staff_mm}"], check=True)
 
     def up(self) -> None:
         """Returns once the first relay has a reading of every reach."""

@@ -15,7 +15,7 @@ The saved time may be too early, which is safe. So it is written at most every 1
 ## Byte order
 
 1,036 with its bytes swapped is 3,076. If only the configured order gives a level inside `valid`, nobody needs to be asked. Otherwise `basin join` demands the staff gauge's reading.
-To demand that of every station, or at every start, would have broken configurations that are right. So a station that was set up by hand, or before its gauge was wired, is unchecked until its keeper runs `basin gauge --staff-mm`.
+To demand that of every station, or at every start, would have broken configurations that are right. So a station that was set up by hand, or before its gauge was wired, is unchecked until its keeper runs `basin gauge --staff-mm`. [That was later mended](real-loggers-and-unchecked-gauges.md).
 
 ## A logger's file that is called a recording
 

@@ -121,7 +121,9 @@ impl Reach {
 impl Broker {
     pub fn password(&self) -> Result<Option<String>> {
         let text = self.password_file.as_deref().map(read).transpose()?;
-        Ok(text.map(|text| text.trim_end_matches(['\r', '\n']).to_owned()))
+        Ok(text.map(|text| {
+            text.trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n']).to_owned()
+        }))
     }
 
     fn check(&self) -> Result<()> {
@@ -163,5 +165,14 @@ mod tests {
             let error = format!("{:#}", Config::parse(&EXAMPLE.replace(good, wrong)).unwrap_err());
             assert!(error.contains(clue), "{error}");
         }
+    }
+
+    #[test]
+    fn a_password_file_from_windows_gives_the_same_password() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, "\u{feff}secret\r\n").unwrap();
+        let keys = "host = 'h'\nport = 1\nclient_id = 'dam'\ntopic = 'dam'\npassword_file =";
+        let broker: Broker = toml::from_str(&format!("{keys} {:?}", file.path())).unwrap();
+        assert_eq!(broker.password().unwrap().unwrap(), "secret");
     }
 }

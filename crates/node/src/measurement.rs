@@ -23,8 +23,7 @@ pub(crate) fn parse_optional_mm(text: &str) -> Result<Option<i32>> {
 pub fn parse_whole_mm(text: &str) -> Result<i32> {
     // "3.000" and "3,000" each mean 3 in some countries, and 3000 in others.
     let is_ambiguous = text.split_once(['.', ',']).is_some_and(|(before, after)| {
-        let is_group = after.len() == 3 && after.bytes().all(|it| it.is_ascii_digit());
-        is_group && matches!(before.parse().map(i32::unsigned_abs), Ok(1..=999))
+        is_group(after) && matches!(before.parse().map(i32::unsigned_abs), Ok(1..=999))
     });
     ensure!(
         !is_ambiguous,
@@ -48,10 +47,14 @@ pub fn whole_number(text: &str) -> Option<i64> {
     number(text).filter(|it| *it == (*it as i64) as f64).map(|it| it as i64)
 }
 
+fn is_group(text: &str) -> bool {
+    text.len() == 3 && text.bytes().all(|it| it.is_ascii_digit())
+}
+
 fn number(text: &str) -> Option<f64> {
     let mut groups = text.split('.').next()?.split(',');
     let is_grouped = matches!(groups.next()?.parse().map(i32::unsigned_abs), Ok(1..=999))
-        && groups.all(|it| it.len() == 3)
+        && groups.all(is_group)
         && text.split_once('.').is_none_or(|(_, decimals)| !decimals.contains(','));
     let number = text.replace(',', if is_grouped { "" } else { "." }).parse();
     number.ok().filter(|it: &f64| it.is_finite())
@@ -78,12 +81,14 @@ fn ensure_unrounded(text: &str, finest: f64) -> Result<()> {
 
 /// Loggers write a row of nines, which gains three zeros if it is converted from metres. Short rows
 /// are likelier to be levels, and so are positive ones up to 100 m. Others write the least
-/// number of 16 bits, or an end of 32.
+/// number of 16 bits, an end of 32, or the -6999 or -7999 of a short decimal format.
 pub(crate) fn is_no_data_code(value: i32) -> bool {
     let unscaled = if value % 1000 == 0 { value / 1000 } else { value };
     let is_nines = (3..=9).any(|digits| unscaled.unsigned_abs() + 1 == 10u32.pow(digits));
     let is_an_end = value == i32::from(i16::MIN) || value.saturating_abs() == i32::MAX;
-    is_an_end || is_nines && !(-999..=999_000).contains(&value)
+    is_an_end
+        || [-6999, -7999].contains(&unscaled)
+        || is_nines && !(-999..=999_000).contains(&value)
 }
 
 /// Unix time, from RFC 3339 or from a number of units. A time without a zone is refused, since a
@@ -112,6 +117,9 @@ mod tests {
     fn a_level_is_read_in_every_spelling_that_leaves_no_doubt() {
         for text in ["+3410", "3410.0", "3410,00", "3410.000", "3410,000", "3.410E+03", "3,410.0"] {
             assert_eq!(parse_whole_mm(text).unwrap(), 3410, "{text}");
+        }
+        for text in ["3,4E3", "3,4e3", "3,40E3", "0,34E4", "34,0E2", "3,4E03"] {
+            assert_eq!(parse_whole_mm(text).unwrap(), 3400, "{text}");
         }
         assert_eq!(["0.000", "1e+05"].map(|it| parse_whole_mm(it).unwrap()), [0, 100_000]);
         for text in ["3.000", "-3,000", "3,410", "0,410", "3.000,0", "3410.5", "3.41E+03", "3E+03"]

@@ -2,7 +2,9 @@
 //!
 //! Below the header, each row that holds anything is either given to the caller or an error.
 
-use anyhow::{Context, Result};
+use std::io::Cursor;
+
+use anyhow::{Context, Result, ensure};
 use csv::{ReaderBuilder, StringRecord};
 
 const SEPARATORS: &[u8] = b",;\t|";
@@ -38,14 +40,26 @@ impl Table {
     }
 }
 
-/// From UTF-8, or UTF-16 with a byte order mark.
+/// From UTF-8, or UTF-16 with a byte order mark. A remark may be in any encoding, so text that is put to
+/// use must pass [`ensure_decoded`].
 pub fn text(bytes: &[u8]) -> String {
     // The reader counts only line feeds.
     encoding_rs::UTF_8.decode(bytes).0.replace("\r\n", "\n").replace('\r', "\n")
 }
 
+/// Refuses a piece of [`text`] that has lost a letter.
+pub fn ensure_decoded(piece: &str) -> Result<()> {
+    ensure!(
+        !piece.contains(char::REPLACEMENT_CHARACTER),
+        "{piece:?} has a character in another encoding, such as Windows-1252. Save the file with the \
+         encoding UTF-8"
+    );
+    Ok(())
+}
+
 /// A table's columns, and its rows one at a time. The header is the first row whose columns
 /// `is_header` accepts, and it decides the separator. Whatever stands above it is a title.
+/// The rows go on after a bad one.
 pub fn read(
     text: &str,
     is_header: impl Fn(&[String]) -> bool,
@@ -83,7 +97,7 @@ pub fn keyword(text: &str) -> String {
 fn rows(text: &str, separator: u8) -> impl Iterator<Item = Result<Row, BadRow>> {
     let mut reader = ReaderBuilder::new();
     reader.delimiter(separator).has_headers(false).flexible(true);
-    let (mut reader, mut record) = (reader.from_reader(text.as_bytes()), StringRecord::new());
+    let (mut reader, mut record) = (reader.from_reader(Cursor::new(text)), StringRecord::new());
     let mut next = move || {
         loop {
             let start = reader.position().clone();
@@ -93,9 +107,15 @@ fn rows(text: &str, separator: u8) -> impl Iterator<Item = Result<Row, BadRow>> 
             }
             // A record begins before the empty lines that precede it.
             let written = &text[start.byte() as usize..reader.position().byte() as usize];
-            let line =
-                start.line() as usize + written.bytes().take_while(|it| *it == b'\n').count();
+            let empty_lines = written.bytes().take_while(|it| *it == b'\n').count();
+            let line = start.line() as usize + empty_lines;
             if record.iter().any(|cell| swallows_rows(cell, written, separator)) {
+                let own = written[empty_lines..].split_inclusive('\n').next().unwrap_or_default();
+                let mut next = start.clone();
+                next.set_byte(start.byte() + (empty_lines + own.len()) as u64);
+                next.set_line(line as u64 + 1);
+                // A string can always be sought in.
+                reader.seek(next).ok();
                 return Err(BadRow {
                     line,
                     cause: "a cell begins with a quote that is not closed",

@@ -206,6 +206,7 @@ impl Basin {
                 path: "trace.csv".into(),
                 trace_start_ms: 50_000,
                 max_age_s: None,
+                valid: None,
             },
         };
         config.save(&self.path(&format!("{name}.toml"))).unwrap();

@@ -6,6 +6,8 @@
 
 **Cause.** Only a `D` command sets `may_owe_values` (`Bus::values` in `crates/node/src/sensor/sdi12.rs`). So the measurement after a failed `R` does not wait, and takes that one's answer. The fix of bug 861 left this out.
 
-**Fix.** Open. Set it before an `R` command too, and keep it while a repeat's answer is owed.
+**Fix.** It is set before an `R` command too, and stays set. The next measurement then waits for every answer that is owed, also after a success.
 
-**Tests.** `test_known_issue_a_late_answer_to_a_command_that_only_fetches_is_not_taken_for_the_next`, in `interop/test_late_sdi12_answers.py`.
+**Tests.** `test_a_late_answer_to_a_command_that_only_fetches_is_not_taken_for_the_next`, in `interop/test_late_sdi12_answers.py`.
+
+**Cost.** A sensor that misses an `R` command, as one that must wake does, is next asked after 8 s of silence.

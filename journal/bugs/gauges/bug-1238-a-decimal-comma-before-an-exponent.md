@@ -6,6 +6,8 @@
 
 **Cause.** `number` in `crates/node/src/measurement.rs` takes any three characters after a comma for a group of thousands, and `4E3` has three.
 
-**Fix.** Open. Demand three digits.
+**Fix.** A group is three digits.
 
-**Tests.** `test_known_issue_a_decimal_comma_before_a_short_exponent_is_read_or_refused`, in `interop/test_logger_numbers.py`.
+**Tests.** `test_a_decimal_comma_before_a_short_exponent_is_read`, in `interop/test_logger_numbers.py`, and `a_level_is_read_in_every_spelling_that_leaves_no_doubt`.
+
+**Cost.** None.

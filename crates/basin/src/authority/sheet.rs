@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use basin_cluster::Address;
 use basin_node::config::text::parse_proved_key;
 use basin_node::measurement::parse_whole_mm;
-use basin_node::table::{BadRow, Row, Table, keyword};
+use basin_node::table::{BadRow, Row, Table, ensure_decoded, keyword};
 use basin_node::{MemberEntry, Versions};
 use basin_protocol::roster::{self, Calibration, Change};
 use basin_reading::{Member, Position};
@@ -84,6 +84,7 @@ impl<'a> Cells<'a> {
             let column = columns.get(index).map_or("", String::as_str);
             ensure!(!column.is_empty(), "{cell:?} stands in a column without a name");
             if !REMARKS.contains(&column) {
+                ensure_decoded(cell)?;
                 let known = COLUMNS.join(", ");
                 ensure!(
                     COLUMNS.contains(&column),

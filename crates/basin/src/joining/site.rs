@@ -9,7 +9,8 @@ use basin_cluster::Role;
 use basin_node::config::{read_toml, write_toml};
 use basin_node::keys::{create_identity, load_identity, pin_path, save_pin};
 use basin_node::{
-    CharterFile, MemberEntry, ModbusGauge, SensorConfig, StationConfig, WitnessConfig, origin,
+    ByteOrder, CharterFile, MemberEntry, ModbusGauge, SensorConfig, StationConfig, TraceFile,
+    WitnessConfig, origin,
 };
 use basin_reading::{Member, NodeKey, ReachId};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -19,7 +20,6 @@ use super::configuration::Options;
 use super::service::Service;
 use crate::authority::register::Register;
 use crate::operate::check;
-use crate::shared::byte_order;
 use crate::shared::desk_files::{Enrolment, Reach, fingerprint, parse_name, reach_of};
 use crate::shared::system::{block_on, note, say};
 
@@ -114,14 +114,16 @@ impl Args {
 
     fn check_gauge(&self, config: &Path) -> Result<()> {
         let station = (self.role == Role::Station).then(|| StationConfig::load(config));
-        let Some(SensorConfig::Modbus(gauge)) = station.transpose()?.map(|it| it.sensor) else {
-            ensure!(self.staff_mm.is_none(), byte_order::ONLY_MODBUS);
+        let Some(station @ StationConfig { sensor: SensorConfig::Modbus(gauge), .. }) =
+            &station.transpose()?
+        else {
+            ensure!(self.staff_mm.is_none(), ByteOrder::ONLY_MODBUS);
             return Ok(());
         };
         let registers = block_on(ModbusGauge::new(gauge.clone(), None).registers());
         let has_a_level = registers.as_ref().is_ok_and(|it| gauge.level_mm(it).is_ok());
-        match registers.and_then(|it| byte_order::check(&gauge, &it, self.staff_mm)) {
-            Ok(stage_mm) => note(format_args!("The gauge gives {stage_mm} mm.")),
+        match registers.and_then(|it| ByteOrder::of(gauge, station).check(&it, self.staff_mm)) {
+            Ok((stage_mm, _)) => note(format_args!("The gauge gives {stage_mm} mm.")),
             Err(why) if has_a_level || self.staff_mm.is_some() => return Err(why),
             Err(why) => note(format_args!(
                 "warning: the gauge's byte order is unchecked: {why:#}. Once it gives a level, run \
@@ -138,6 +140,8 @@ impl Args {
             let key = self.provide_identity(identity, &reaches)?;
             if self.role == Role::Witness {
                 enrolment.leave_token_beside(identity)?;
+            } else {
+                TraceFile::mark_a_site(identity)?;
             }
             let member =
                 Member { name: self.name.clone(), key, peer: peer.into(), http: http.into() };

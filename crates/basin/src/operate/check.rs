@@ -163,8 +163,9 @@ impl Findings {
         let obstacle = config.second_link.as_ref().and_then(basin_node::second_link_obstacle);
         self.notes.extend(obstacle.map(|it| format!("`second_link`: {it}")));
         self.notes.extend(config.sensor.lack_of_life().map(|it| format!("`sensor`: {it}")));
-        if let SensorConfig::Trace { path, trace_start_ms, max_age_s } = &config.sensor {
-            self.of("sensor.path", TraceFile::open(path, *trace_start_ms, *max_age_s));
+        if let SensorConfig::Trace { .. } = &config.sensor {
+            let file = self.of("sensor.path", TraceFile::checked(config));
+            self.notes.extend(file.and_then(|mut it| it.take_warning()));
         }
         if let SensorConfig::Command(sensor) = &config.sensor {
             self.of(

@@ -1,6 +1,5 @@
 //! What several groups of commands use. Nothing here imports a command.
 
-pub mod byte_order;
 pub mod desk_files;
 pub mod launch;
 pub mod missing_reaches;

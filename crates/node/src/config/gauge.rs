@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::check_address;
 use super::sensor::Scale;
+use crate::measurement::is_no_data_code;
 
 /// No gauge resolves less. A float that is smaller, but not zero, has its bytes in another order.
 const FINEST_MM: f64 = 0.01;
@@ -161,18 +162,35 @@ impl GaugeConfig {
     pub fn level_mm(&self, registers: &[u16]) -> Result<i32> {
         let (given, asked) = (registers.len(), self.format.registers());
         ensure!(given == usize::from(asked), "the gauge gave {given} registers for {asked}");
+        let value = self.value(registers);
+        ensure!(
+            !self.is_minute(value),
+            "the value {value:.2e} is too small to be a measurement: check `low_word_first` and `low_byte_first`"
+        );
+        self.scale().level_mm(value)
+    }
+
+    /// Whether no gauge would send these registers in this byte order: not even one that is dry,
+    /// out of its range or at fault.
+    pub(crate) fn is_nonsense(&self, registers: &[u16]) -> bool {
+        let (value, [lowest, highest]) = (self.value(registers), self.valid.map(f64::abs));
+        let is_a_code = value.abs() <= i32::MAX.into() && is_no_data_code(value as i32);
+        let is_far = value.abs() > 2.0 * lowest.max(highest);
+        self.is_minute(value) || is_far && !is_a_code
+    }
+
+    fn is_minute(&self, value: f64) -> bool {
+        let is_a_float = matches!(self.format, Format::F32 | Format::F64);
+        is_a_float && value != 0.0 && (value * self.scale_mm).abs() < FINEST_MM
+    }
+
+    fn value(&self, registers: &[u16]) -> f64 {
         let append = |bits: u64, word: &u16| {
             bits << u16::BITS
                 | u64::from(if self.low_byte_first { word.swap_bytes() } else { *word })
         };
         let words = registers.iter();
         let bits = if self.low_word_first { words.rfold(0, append) } else { words.fold(0, append) };
-        let value = self.format.value(bits);
-        let is_minute = value != 0.0 && (value * self.scale_mm).abs() < FINEST_MM;
-        ensure!(
-            !(matches!(self.format, Format::F32 | Format::F64) && is_minute),
-            "the value {value:.2e} is too small to be a measurement: check `low_word_first` and `low_byte_first`"
-        );
-        self.scale().level_mm(value)
+        self.format.value(bits)
     }
 }

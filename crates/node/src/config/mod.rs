@@ -209,7 +209,15 @@ fn bad(path: &Path) -> String {
 /// Its errors name the file and the line.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    toml::from_str(&crate::table::text(&bytes)).with_context(|| bad(path))
+    let parse = || {
+        let text = crate::table::text(&bytes);
+        if str::from_utf8(&bytes).is_err() {
+            let without_comments = toml::from_str::<toml::Table>(&text)?.to_string();
+            without_comments.lines().try_for_each(crate::table::ensure_decoded)?;
+        }
+        anyhow::Ok(toml::from_str(&text)?)
+    };
+    parse().with_context(|| bad(path))
 }
 
 pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
@@ -252,7 +260,10 @@ trace_start_ms = 5
         assert_eq!(config.charter, dir.path().join("../r01.toml"));
         assert_eq!(config.data_dir, Path::new("/var/lib/basin"));
         let path = dir.path().join("trace.csv");
-        assert_eq!(config.sensor, SensorConfig::Trace { path, trace_start_ms: 5, max_age_s: None });
+        assert_eq!(
+            config.sensor,
+            SensorConfig::Trace { path, trace_start_ms: 5, max_age_s: None, valid: None }
+        );
 
         let copy = dir.path().join("copy.toml");
         config.save(&copy).unwrap();

@@ -19,6 +19,9 @@ pub enum SensorConfig {
         /// `logger` always has it. Without it, the file is a recording.
         #[serde(skip_serializing_if = "Option::is_none")]
         max_age_s: Option<u32>,
+        /// The lowest and highest real level, in mm.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        valid: Option<[f64; 2]>,
     },
     Modbus(GaugeConfig),
     Sdi12(Sdi12Config),
@@ -36,6 +39,7 @@ impl TryFrom<toml::Table> for SensorConfig {
             path: PathBuf,
             trace_start_ms: u64,
             max_age_s: Option<u32>,
+            valid: Option<[f64; 2]>,
         }
         fn read<T: DeserializeOwned>(keys: toml::Table) -> Result<T, String> {
             serde_path_to_error::deserialize(keys).map_err(|error| {
@@ -48,6 +52,7 @@ impl TryFrom<toml::Table> for SensorConfig {
                 path: it.path,
                 trace_start_ms: it.trace_start_ms,
                 max_age_s: it.max_age_s.or((kind == "logger").then_some(DEFAULT_MAX_AGE_S)),
+                valid: it.valid,
             }),
             Some("modbus") => read(keys).map(Self::Modbus),
             Some("sdi12" | "sdi-12") => read(keys).map(Self::Sdi12),
@@ -63,7 +68,7 @@ impl TryFrom<toml::Table> for SensorConfig {
 impl SensorConfig {
     pub(super) fn check(&self) -> Result<()> {
         match self {
-            Self::Trace { .. } => Ok(()),
+            Self::Trace { valid, .. } => valid.map_or(Ok(()), |it| Scale::in_mm(it).check()),
             Self::Modbus(gauge) => gauge.check(),
             Self::Sdi12(gauge) => gauge.check(),
             Self::Command(command) => command.check(),
@@ -111,6 +116,10 @@ pub struct Scale {
 }
 
 impl Scale {
+    pub fn in_mm(valid: [f64; 2]) -> Self {
+        Self { scale_mm: 1.0, offset_mm: 0, valid }
+    }
+
     pub(super) fn check(self) -> Result<()> {
         ensure!(self.scale_mm.is_normal(), "`scale_mm` must be a number other than 0");
         let [lowest, highest] = self.valid;

@@ -70,11 +70,10 @@ pub fn run_stations_with(
 
 fn read(path: &Path, hooks: &Hooks) -> Result<(Plan, Recording)> {
     let config = StationConfig::load(path)?;
-    let SensorConfig::Trace { path: trace, trace_start_ms, max_age_s } = &config.sensor else {
+    let SensorConfig::Trace { .. } = &config.sensor else {
         bail!("{} has a gauge, and only stations that replay traces share a process", config.name);
     };
-    let gauge =
-        Recording { file: TraceFile::open(trace, *trace_start_ms, *max_age_s)?, fault: None };
+    let gauge = Recording { file: TraceFile::checked(&config)?, fault: None };
     Ok((Plan { relays: Vec::new(), ..Plan::of_a_station(config, path, hooks)? }, gauge))
 }
 

@@ -93,10 +93,17 @@ fn last_line(bytes: &[u8]) -> String {
 }
 
 fn parse(line: &str) -> Result<(f64, i64)> {
-    let line = line.replace('"', "");
     let (value, time) = line.split_once(SEPARATORS).with_context(|| format!("{line:?}"))?;
+    let (value, time) = (unquoted(value)?, unquoted(time.trim_start_matches(SEPARATORS))?);
     let value = value.parse().ok().with_context(|| format!("{value:?} is no number"))?;
-    Ok((value, parse_time_ms(time.trim_start_matches(SEPARATORS), 1000.0)?))
+    Ok((value, parse_time_ms(time, 1000.0)?))
+}
+
+/// A lone quote is left by a program that cuts a cell such as "3,412" at its comma.
+fn unquoted(field: &str) -> Result<&str> {
+    let text = field.strip_prefix('"').and_then(|it| it.strip_suffix('"')).unwrap_or(field);
+    ensure!(!text.contains('"'), "`{field}` has an unpaired quote, so a cell has been cut in two");
+    Ok(text)
 }
 
 #[cfg(test)]
@@ -110,6 +117,14 @@ mod tests {
         }
         for line in ["", "3.5", "3,5 60", "3.5 1970-01-01T00:01:00", "high 60", "3.5 nan"] {
             assert!(parse(line).is_err(), "{line}");
+        }
+    }
+
+    #[test]
+    fn a_part_of_a_quoted_cell_is_no_value() {
+        assert_eq!(parse("\"3.5\",\"60\"").unwrap(), (3.5, 60_000));
+        for line in ["\"3 60", "412\" 60", "\"3 \"60\"", "\"3 60\"", "3 \"60", "\"3,412\" 60"] {
+            assert!(parse(line).unwrap_err().to_string().contains("unpaired quote"), "{line}");
         }
     }
 

@@ -1,7 +1,9 @@
 //! Where a station's levels come from.
 
+mod byte_order;
 mod command;
 mod life;
+mod logger;
 mod modbus;
 mod polled;
 mod replay;
@@ -9,13 +11,12 @@ mod rtu_line;
 mod sdi12;
 mod trace;
 
-use std::path::Path;
-
 use anyhow::Result;
 use basin_reading::Epoch;
 
-use crate::SensorConfig;
 use crate::mail::Post;
+use crate::{SensorConfig, StationConfig};
+pub use byte_order::ByteOrder;
 pub use modbus::ModbusGauge;
 use polled::Polled;
 pub use polled::SlowGauge;
@@ -57,20 +58,15 @@ impl Reply {
     }
 }
 
-pub(crate) fn open(
-    config: &SensorConfig,
-    data_dir: &Path,
-    identity: &Path,
-) -> Result<Box<dyn Sensor>> {
+pub(crate) fn open(config: &StationConfig) -> Result<Box<dyn Sensor>> {
     // These lie beside the identity, so that an emptied data directory revives no gauge.
-    let sign_of_life = identity.with_extension("sign-of-life");
+    let sign_of_life = config.identity.with_extension("sign-of-life");
     let memory = Some(&*sign_of_life);
-    match config {
-        SensorConfig::Trace { path, trace_start_ms, max_age_s } => {
-            let max_age_s = max_age_s.or_else(|| replay::remembered_age_s(data_dir));
-            let file = TraceFile::open(path, *trace_start_ms, max_age_s)?;
+    match &config.sensor {
+        SensorConfig::Trace { .. } => {
+            let file = TraceFile::of(config)?;
             Ok(Box::new(replay::Replay::spawn(
-                file.remembering(identity.with_extension("grown-trace")),
+                file.remembering(config.identity.with_extension("grown-trace")),
             )?))
         }
         SensorConfig::Sdi12(it) => {
@@ -78,7 +74,9 @@ pub(crate) fn open(
         }
         SensorConfig::Command(it) => Ok(Box::new(Polled::spawn(SlowGauge::Command(it.clone()))?)),
         SensorConfig::Modbus(it) => {
-            Ok(Box::new(modbus::Reader::spawn(ModbusGauge::new(it.clone(), memory))?))
+            let order = ByteOrder::of(it, config).saving();
+            let gauge = ModbusGauge::new(it.clone(), memory).checking(order);
+            Ok(Box::new(modbus::Reader::spawn(gauge)?))
         }
     }
 }

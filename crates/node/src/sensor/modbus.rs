@@ -31,7 +31,7 @@ use tokio_serial::{ClearBuffer, SerialPort, SerialPortBuilderExt, StopBits};
 
 use super::life::Life;
 use super::rtu_line::RtuLine;
-use super::{NO_ANSWER, Reply, Sensor, UNREACHABLE};
+use super::{ByteOrder, NO_ANSWER, Reply, Sensor, UNREACHABLE};
 use crate::config::gauge::{GaugeConfig, Link, Parity, Table};
 use crate::config::sensor::DEFAULT_MAX_AGE_S;
 
@@ -130,6 +130,7 @@ pub struct ModbusGauge {
     unanswered: bool,
     /// The TCP connection on which the last sample was answered.
     kept: Option<Context>,
+    order: Option<ByteOrder>,
 }
 
 impl ModbusGauge {
@@ -138,7 +139,19 @@ impl ModbusGauge {
             Some(_) => Life::with_counter(config.max_age_s),
             None => Life::without_counter(config.max_age_s.unwrap_or(DEFAULT_MAX_AGE_S), memory),
         };
-        Self { unanswered: config.is_rtu(), config, last_value: None, life, kept: None }
+        Self {
+            unanswered: config.is_rtu(),
+            config,
+            last_value: None,
+            life,
+            kept: None,
+            order: None,
+        }
+    }
+
+    /// It then withholds the levels that its byte order leaves in doubt.
+    pub fn checking(self, order: ByteOrder) -> Self {
+        Self { order: Some(order), ..self }
     }
 
     /// Whether the next sample will ask nothing.
@@ -155,8 +168,10 @@ impl ModbusGauge {
             self.last_value = Some(answers.level);
         }
         let Some(value) = self.last_value.clone() else { return level_mm };
-        let freshness = self.life.judge((answers.counter, value), asked);
-        level_mm.and_then(|it| freshness.map(|()| it))
+        let freshness = self.life.judge((answers.counter, value.clone()), asked);
+        let level_mm = level_mm?;
+        self.order.as_mut().map_or(Ok(()), |it| it.admit(&value))?;
+        freshness.map(|()| level_mm)
     }
 
     /// The level's registers as they come, however old, for whoever checks their byte order.

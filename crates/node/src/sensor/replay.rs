@@ -4,21 +4,28 @@
 //! the next. A recording's last row holds for ever, unless rows have been added to it again and again:
 //! its owner may then have named the wrong kind, and no report is better than an old level. A restart
 //! does not undo that, if the rows were added as their time came.
+//!
+//! A site that has joined a basin stands at a real river, so it needs no such proof. There, a file that is
+//! dated in Unix seconds is a logger's, and the last row of any other dated series expires.
 
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::SystemTime;
 use std::{fs, mem, thread};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use tokio::sync::watch;
 
-use super::{MAX_AHEAD_MS, Reply, Sensor, Trace};
-use crate::config::sensor::DEFAULT_MAX_AGE_S;
-use crate::table;
+use super::{MAX_AHEAD_MS, Reply, Sensor, Trace, logger};
+use crate::config::sensor::{DEFAULT_MAX_AGE_S, Scale};
+use crate::{SensorConfig, StationConfig, files, table};
 
 /// A station that catches up asks for several at once.
 const QUEUED_SAMPLES: usize = 16;
+/// The year 2001. No recording is that long, so a later row is dated in Unix seconds.
+const UNIX_DATES_FROM_MS: i64 = 1_000_000_000_000;
+/// The extension of the empty file that `basin join` leaves beside a station's identity.
+const JOINED: &str = "joined";
 
 /// Looks at the file on a thread of its own, since it may be long, or lie on a share that hangs.
 pub struct Replay(mpsc::SyncSender<(u64, Reply)>, watch::Receiver<Option<String>>);
@@ -32,6 +39,7 @@ impl Replay {
             for (tick_ms, reply) in queue {
                 let (epoch, level_mm) = (reply.epoch, file.sample_mm(tick_ms));
                 let fault = level_mm.map(|it| reply.send(it)).err().map(|it| format!("{it:#}"));
+                file.take_warning().inspect(|it| tracing::warn!(epoch, "{it}"));
                 // A lasting cause is logged once.
                 if let (true, Some(cause)) = (faults.send_replace(fault.clone()) != fault, &fault) {
                     tracing::warn!(epoch, "no report: {cause}");
@@ -57,7 +65,7 @@ impl Sensor for Replay {
 }
 
 /// Data formats up to 9 stored that a trace is a logger's, and for how long its rows hold.
-pub fn remembered_age_s(data_dir: &Path) -> Option<u32> {
+fn remembered_age_s(data_dir: &Path) -> Option<u32> {
     let text = fs::read_to_string(data_dir.join("logger")).ok()?;
     Some(text.split_once(' ')?.1.parse::<u32>().ok()? / 1000)
 }
@@ -75,11 +83,18 @@ fn ended(text: &str) -> &str {
 }
 
 /// A trace whose file may change.
+#[derive(Default)]
 pub struct TraceFile {
     path: PathBuf,
     start_ms: u64,
     /// Only a logger's file has this.
     max_age_s: Option<u32>,
+    valid: Option<Scale>,
+    /// This recording stands in for a real gauge.
+    is_at_a_site: bool,
+    /// The last row of a logger's that could not be read, and whether anybody has been told.
+    bad_row: Option<String>,
+    has_warned: bool,
     /// At the last sample.
     version: Version,
     /// The last rows that could be read.
@@ -90,7 +105,7 @@ pub struct TraceFile {
     growths: u32,
     /// That is too often for somebody who extends it by hand, or a row is being written.
     is_growing: bool,
-    /// Another recording has taken its place, whose last line has no end.
+    /// It must be read again though it stands still, as when its last line has no end.
     is_unsettled: bool,
     /// Holds the fingerprint of a recording that has grown as a logger's file does.
     memory: Option<PathBuf>,
@@ -98,30 +113,58 @@ pub struct TraceFile {
 }
 
 impl TraceFile {
-    pub fn open(path: &Path, start_ms: u64, max_age_s: Option<u32>) -> Result<Self> {
-        let version = version(path);
-        let read = || {
-            let text = table::text(&fs::read(path)?);
-            match max_age_s {
-                Some(_) => Trace::from_loggers_text(ended(&text)),
-                None => Trace::from_text(&text),
-            }
+    /// The file that a station's `[sensor]` names. A logger's may be missing or bad for now, which
+    /// is no reason for the station not to sign.
+    pub(super) fn of(config: &StationConfig) -> Result<Self> {
+        let SensorConfig::Trace { path, trace_start_ms, max_age_s, valid } = &config.sensor else {
+            bail!("{} has no trace", config.name);
         };
-        let trace = read().with_context(|| format!("cannot use the trace {}", path.display()))?;
-        let (path, is_growing, is_unsettled) = (path.to_owned(), false, false);
-        Ok(Self {
-            path,
+        let is_at_a_site = config.identity.with_extension(JOINED).try_exists()?;
+        let is_in_unix_time = || {
+            let bytes = fs::read(path).ok()?;
+            let (trace, _) = logger::read(ended(&table::text(&bytes))).ok()?;
+            Some(!trace.is_empty() && trace.end_ms() >= UNIX_DATES_FROM_MS)
+        };
+        let max_age_s = max_age_s.or_else(|| remembered_age_s(&config.data_dir)).or_else(|| {
+            (is_at_a_site && is_in_unix_time() == Some(true)).then_some(DEFAULT_MAX_AGE_S)
+        });
+        let file = Self::open(path, *trace_start_ms, max_age_s)?;
+        Ok(Self { valid: valid.map(Scale::in_mm), is_at_a_site, ..file })
+    }
+
+    /// The same, for a keeper who tries the configuration: a file that cannot be used is an error.
+    pub fn checked(config: &StationConfig) -> Result<Self> {
+        Self::of(config)?.usable()
+    }
+
+    /// Notes that the station with this identity has joined a basin.
+    pub fn mark_a_site(identity: &Path) -> Result<()> {
+        Ok(files::replace(&identity.with_extension(JOINED), b"", files::PUBLIC_MODE)?)
+    }
+
+    fn open(path: &Path, start_ms: u64, max_age_s: Option<u32>) -> Result<Self> {
+        let mut file = Self {
+            path: path.into(),
             start_ms,
             max_age_s,
-            version,
-            trace,
-            fault: None,
-            growths: 0,
-            is_growing,
-            is_unsettled,
-            memory: None,
-            is_remembered: false,
-        })
+            version: version(path),
+            ..Self::default()
+        };
+        let mut read = || {
+            let text = table::text(&fs::read(path)?);
+            match max_age_s {
+                Some(_) => file.read_a_loggers(&text),
+                None => Trace::from_text(&text).map(|it| file.trace = it),
+            }
+        };
+        file.fault = read().err().map(|it| format!("{it:#}"));
+        file.is_unsettled = file.fault.is_some();
+        if max_age_s.is_some() { Ok(file) } else { file.usable() }
+    }
+
+    fn usable(self) -> Result<Self> {
+        let Some(fault) = &self.fault else { return Ok(self) };
+        bail!("cannot use the trace {}: {fault}", self.path.display())
     }
 
     pub fn remembering(self, memory: PathBuf) -> Self {
@@ -138,9 +181,23 @@ impl TraceFile {
         if now.is_some() && (now != self.version || self.is_unsettled) {
             self.fault = self.read_again(now).err().map(|it| format!("{it:#}"));
         }
-        if let Some(fault) = &self.fault {
-            bail!("the trace has changed, and cannot be used: {fault}");
+        let level_mm = self.level_mm(time_ms, self.growths > growths);
+        match (level_mm, &self.fault, &self.bad_row) {
+            // A logger's last row holds until it expires, whatever becomes of its file.
+            (Ok(level_mm), ..) if self.max_age_s.is_some() => Ok(level_mm),
+            (_, Some(fault), _) => bail!("the trace cannot be used: {fault}"),
+            (Err(cause), None, Some(bad_row)) => bail!("{cause:#} (its last bad row is {bad_row})"),
+            (level_mm, None, _) => level_mm,
         }
+    }
+
+    /// Names a logger's last bad row, once.
+    pub fn take_warning(&mut self) -> Option<String> {
+        let news = self.bad_row.as_ref().filter(|_| !mem::replace(&mut self.has_warned, true));
+        news.map(|it| format!("a row of {} does not count: {it}", self.path.display()))
+    }
+
+    fn level_mm(&mut self, time_ms: u64, has_grown: bool) -> Result<i32> {
         ensure!(!self.trace.is_empty(), "the logger has written no row yet");
         let offset_ms = time_ms.wrapping_sub(self.start_ms).cast_signed();
         let (row, end_ms) = (self.trace.row_at(offset_ms), self.trace.end_ms());
@@ -154,7 +211,7 @@ impl TraceFile {
             ensure!(is_fresh, "the trace's last measurement is older than `max_age_s`");
         } else {
             let is_recent = ahead_ms >= -1000 * i64::from(DEFAULT_MAX_AGE_S);
-            let (has_grown, is_ahead) = (self.growths > growths, ahead_ms > MAX_AHEAD_MS);
+            let is_ahead = ahead_ms > MAX_AHEAD_MS;
             self.is_growing |= has_grown && self.growths > 1 + u32::from(is_ahead);
             self.is_remembered &= self.is_growing;
             if has_grown && self.is_growing && !self.is_remembered && is_recent && !is_ahead {
@@ -165,8 +222,26 @@ impl TraceFile {
                 !self.is_growing || is_recent,
                 "the trace has grown and then stopped. If a logger writes it, set `kind = \"logger\"`"
             );
+            // With one row, or with no date, it is a fixed level for a trial.
+            let is_a_series = self.start_ms > 0 && self.trace.has_several_rows();
+            ensure!(
+                !(self.is_at_a_site && is_a_series) || is_recent,
+                "the recording has ended. If a logger writes it, set `kind = \"logger\"`"
+            );
         }
-        row.level_mm()
+        let level_mm = row.level_mm()?;
+        self.valid.map_or(Ok(level_mm), |it| it.level_mm(level_mm.into()))
+    }
+
+    fn read_a_loggers(&mut self, text: &str) -> Result<()> {
+        let (trace, bad_row) = logger::read(ended(text))?;
+        self.has_warned &= bad_row == self.bad_row;
+        self.bad_row = bad_row;
+        // The day's new file has no row at first.
+        if !trace.is_empty() {
+            self.trace = trace;
+        }
+        Ok(())
     }
 
     /// A line without its end may be half written, so it is left out. But many editors save a file so,
@@ -176,7 +251,7 @@ impl TraceFile {
         let is_settled = mem::replace(&mut self.version, now) == now;
         self.is_unsettled = false;
         if self.max_age_s.is_some() {
-            return Trace::from_loggers_text(ended(&text)).map(|it| self.trace = it);
+            return self.read_a_loggers(&text);
         }
         if !text.ends_with('\n') && Trace::from_text(&text).is_ok_and(|it| it == self.trace) {
             return Ok(());
@@ -197,6 +272,9 @@ impl TraceFile {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod logger_tests;
 
 #[cfg(test)]
 mod tests {

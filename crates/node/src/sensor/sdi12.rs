@@ -6,7 +6,7 @@
 //! Answers do not say which command they are for. But they come in order, and a command that is
 //! repeated gets the same answer again. So each repeat leaves a copy of its answer *owed*, and such
 //! a copy is never taken for the answer to the next command. A measurement that fails may leave
-//! answers whose text is not known, so the next one waits for those.
+//! answers whose text is not known, and so may a repeated `R` command. The next one waits for those.
 
 use std::time::{Duration, Instant};
 
@@ -52,7 +52,7 @@ pub struct Port {
     stream: SerialStream,
     /// The commands that have been sent, less the answers that have been heard.
     unanswered: usize,
-    /// One of those may have asked for a part of the values.
+    /// One of those may have asked for values.
     may_owe_values: bool,
 }
 
@@ -111,6 +111,8 @@ impl<'a> Bus<'a> {
         let has_crc = command[1..].starts_with('C');
         let data = |line: &str| parse_values(line, has_crc);
         if self.config.is_continuous() {
+            // This outlasts a success too, since a repeat's answer looks like the next command's.
+            self.port.may_owe_values = true;
             return self.ask(command, data).await;
         }
         let (wait, count) = self.ask(command, parse_wait).await?;

@@ -1,17 +1,17 @@
 //! A recorded gauge: a CSV file of `seconds,level_mm`, in which an empty level is a dead sensor.
 
-use std::cell::LazyCell;
+use std::cell::OnceCell;
 use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 
 use crate::measurement::{empty_decimals, is_no_data_code, parse_duration_ms, parse_optional_mm};
-use crate::table;
+use crate::table::{self, BadRow};
 
 const COLUMNS: [&str; 2] = ["seconds", "level_mm"];
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Trace {
     /// In order of time. Only a logger's file may have none.
     rows: Vec<Row>,
@@ -20,7 +20,7 @@ pub struct Trace {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Row {
     pub offset_ms: i64,
-    value: Option<i32>,
+    pub value: Option<i32>,
 }
 
 impl Trace {
@@ -34,40 +34,21 @@ impl Trace {
     }
 
     pub(super) fn from_text(text: &str) -> Result<Self> {
-        Some(Self::read(text)?).filter(|it| !it.is_empty()).context("it has no rows")
-    }
-
-    /// A logger that has just begun its file has written no row, or not even the header.
-    pub(super) fn from_loggers_text(text: &str) -> Result<Self> {
-        if text.trim().is_empty() { Ok(Self { rows: Vec::new() }) } else { Self::read(text) }
-    }
-
-    fn read(text: &str) -> Result<Self> {
-        let places = |names: &[String]| {
-            let [seconds, level] = COLUMNS.map(|column| names.iter().position(|it| it == column));
-            seconds.zip(level)
-        };
-        let no_header = || format!("its header must be `{}`", COLUMNS.join(","));
-        let (names, lines) =
-            table::read(text, |it| places(it).is_some()).with_context(no_header)?;
-        let (places, mut rows) = (places(&names).with_context(no_header)?, Vec::<Row>::new());
-        let named = names.iter().filter(|it| COLUMNS.contains(&it.as_str()));
-        ensure!(named.count() == COLUMNS.len(), "its header has `seconds` or `level_mm` twice");
-        let decimals = LazyCell::new(|| {
-            let (_, lines) = table::read(text, |it| it == names).ok()?;
-            lines.flatten().find_map(|it| empty_decimals(it.cells.get(places.1)?))
-        });
+        let ((columns, lines), mut rows) = (Columns::read(text)?, Vec::<Row>::new());
         for line in lines {
             let table::Row { line: number, cells } = line?;
-            let row = Row::parse(&cells, places, "")
-                .or_else(|_| Row::parse(&cells, places, decimals.unwrap_or_default()))
-                .with_context(|| format!("line {number}"))?;
+            let row = columns.row(&cells).with_context(|| format!("line {number}"))?;
             let is_in_order = rows.last().is_none_or(|last| last.offset_ms <= row.offset_ms);
             ensure!(is_in_order, "line {number}: `seconds` goes backwards");
             rows.push(row);
         }
+        ensure!(!rows.is_empty(), "it has no rows");
+        Ok(Self::from_rows(rows))
+    }
+
+    pub(super) fn from_rows(mut rows: Vec<Row>) -> Self {
         rows.shrink_to_fit();
-        Ok(Self { rows })
+        Self { rows }
     }
 
     /// What a station reports at this time.
@@ -83,6 +64,10 @@ impl Trace {
 
     pub(super) fn is_empty(&self) -> bool {
         self.rows.is_empty()
+    }
+
+    pub(super) fn has_several_rows(&self) -> bool {
+        self.rows.len() > 1
     }
 
     /// Names its first rows, or all if it has fewer: their number, and a checksum.
@@ -106,19 +91,63 @@ impl Trace {
     }
 }
 
-impl Row {
-    fn parse(cells: &[String], (seconds, level): (usize, usize), decimals: &str) -> Result<Self> {
-        let (seconds, level) =
-            cells.get(seconds).zip(cells.get(level)).context("it needs two fields")?;
+/// How the cells of one file make a row.
+pub(super) struct Columns<'a> {
+    /// Of the header's cells.
+    pub count: usize,
+    pub level: usize,
+    seconds: usize,
+    text: &'a str,
+    /// What [`empty_decimals`] finds, which few files need.
+    decimals: OnceCell<&'static str>,
+}
+
+type Line = Result<table::Row, BadRow>;
+
+impl<'a> Columns<'a> {
+    /// With the lines below the header.
+    pub fn read(text: &'a str) -> Result<(Self, impl Iterator<Item = Line>)> {
+        let places = |names: &[String]| {
+            let [seconds, level] = COLUMNS.map(|column| names.iter().position(|it| it == column));
+            seconds.zip(level)
+        };
+        let no_header = || format!("its header must be `{}`", COLUMNS.join(","));
+        let (names, lines) =
+            table::read(text, move |it| places(it).is_some()).with_context(no_header)?;
+        let (seconds, level) = places(&names).with_context(no_header)?;
+        let named = names.iter().filter(|it| COLUMNS.contains(&it.as_str()));
+        ensure!(named.count() == COLUMNS.len(), "its header has `seconds` or `level_mm` twice");
+        Ok((Self { count: names.len(), level, seconds, text, decimals: OnceCell::new() }, lines))
+    }
+
+    fn row(&self, cells: &[String]) -> Result<Row> {
+        Ok(Row { offset_ms: self.offset_ms(cells)?, value: self.value(cells)? })
+    }
+
+    pub fn offset_ms(&self, cells: &[String]) -> Result<i64> {
+        let (seconds, _) = self.cells(cells)?;
         let offset_ms = parse_duration_ms(seconds, 1000.0)?;
-        let offset_ms =
-            offset_ms.with_context(|| format!("{seconds:?} is not a number of seconds"))?;
-        Ok(Self {
-            offset_ms,
-            value: parse_optional_mm(level.strip_suffix(decimals).unwrap_or(level))?,
+        offset_ms.with_context(|| format!("{seconds:?} is not a number of seconds"))
+    }
+
+    pub fn value(&self, cells: &[String]) -> Result<Option<i32>> {
+        let (_, level) = self.cells(cells)?;
+        let find = || {
+            let (_, lines) = Self::read(self.text).ok()?;
+            lines.flatten().find_map(|it| empty_decimals(it.cells.get(self.level)?))
+        };
+        parse_optional_mm(level).or_else(|_| {
+            let decimals = self.decimals.get_or_init(|| find().unwrap_or_default());
+            parse_optional_mm(level.strip_suffix(decimals).unwrap_or(level))
         })
     }
 
+    fn cells<'c>(&self, cells: &'c [String]) -> Result<(&'c String, &'c String)> {
+        cells.get(self.seconds).zip(cells.get(self.level)).context("it needs two fields")
+    }
+}
+
+impl Row {
     pub fn level_mm(self) -> Result<i32> {
         let value = self.value.context("the trace has no level for this time")?;
         ensure!(!is_no_data_code(value), "the trace holds {value}, which is a code for no data");
@@ -157,6 +186,9 @@ mod tests {
             "-999000",
             "-999999000",
             "999999",
+            "-6999",
+            "-7999",
+            "-7999000",
             "-32768",
             "-2147483648",
             "2147483647",
@@ -165,7 +197,7 @@ mod tests {
         ] {
             assert_eq!(level_mm(code), None, "{code}");
         }
-        for level in [0, -999, 999, 9000, 9999, 99_999, -10_000, 1_000_000, 32_767] {
+        for level in [0, -999, 999, 7999, 9000, 9999, 99_999, -10_000, 1_000_000, 32_767] {
             assert_eq!(level_mm(&level.to_string()), Some(level));
         }
     }

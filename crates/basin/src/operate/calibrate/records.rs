@@ -102,6 +102,7 @@ impl Columns {
         station: &str,
         register: &Register,
     ) -> Result<Option<(i64, i32)>> {
+        table::ensure_decoded(station)?;
         let Some(mm) = parse_level_mm(cell(cells, self.level))? else { return Ok(None) };
         let Some(epoch) = self.epoch.map(|it| cell(cells, it)) else {
             return Ok(Some((parse_time_ms(cell(cells, self.time), self.unit_ms)?, mm)));
