@@ -48,7 +48,8 @@ def test_the_documented_command_takes_no_part_of_a_level(station_file):  # noqa:
 
 def test_a_record_may_be_slower_than_the_gauges_maximum_age(station_file):  # noqa: F811
     with tcp_gauge(1000) as gauge:
-        with samples(station_file(gauge.sensor(max_age_s=11)), every_ms=12_000) as lines:
+        config = station_file(gauge.sensor(max_age_s=11))
+        with samples(config, every_ms=12_000) as lines:
             assert next(lines) == "1000 mm"
             time.sleep(7)
             gauge.registers = [1001]

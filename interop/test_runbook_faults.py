@@ -13,10 +13,6 @@ from support.joined import WITNESSES, Joined, commissioned
 from support.system import BASIN, free_port, get_json, running, status_of, wait_for
 
 
-class WrongTable(Exception):
-    """The table puts a sound gauge off the river's level."""
-
-
 def recession_mm(seconds: int) -> float:
     """It falls by 5 mm a minute at most, which the fit calls steady."""
     return 1500 + 2500 * math.exp(-seconds / 30_000)
@@ -52,14 +48,8 @@ def test_newcomers_tables_are_right_if_their_record_has_a_crest(tmp_path):
     assert worst_error_of_newcomers_mm(tmp_path, crest_mm) <= 50
 
 
-@pytest.mark.xfail(strict=True, raises=WrongTable, reason="the fit takes noise for a lag")
-def test_known_issue_newcomers_tables_are_right_if_the_river_only_falls(tmp_path):
-    if (error_mm := worst_error_of_newcomers_mm(tmp_path, recession_mm)) > 50:
-        raise WrongTable(f"{error_mm} mm")
-
-
-class Unchecked(Exception):
-    """The station has joined, and nobody has checked its byte order."""
+def test_newcomers_tables_are_right_if_the_river_only_falls(tmp_path):
+    assert worst_error_of_newcomers_mm(tmp_path, recession_mm) <= 50
 
 
 class Watched(list):
@@ -72,8 +62,7 @@ class Watched(list):
         return super().__len__()
 
 
-@pytest.mark.xfail(strict=True, raises=Unchecked, reason="only a new configuration is checked")
-def test_known_issue_a_join_that_was_interrupted_still_checks_the_byte_order(tmp_path):
+def test_a_join_that_was_interrupted_still_checks_the_byte_order(tmp_path):
     basin = Joined(tmp_path)
     (tmp_path / "authority.pub").write_text(basin.run("keygen", "authority.key"))
     basin.run("enrol", "desk", "--authority=authority.pub", f"--witnesses=127.0.0.1:{free_port()}")
@@ -89,9 +78,7 @@ def test_known_issue_a_join_that_was_interrupted_still_checks_the_byte_order(tmp
             assert first.wait() != 0
         gauge.delay_s = 0
         again = basin.attempt(*join, "--no-start")
-    if again.returncode == 0:
-        raise Unchecked(again.stderr)
-    assert "3076 mm, but 1036 mm" in again.stderr
+    assert again.returncode != 0 and "3076 mm, but 1036 mm" in again.stderr
 
 
 class Revived(Exception):

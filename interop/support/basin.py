@@ -13,7 +13,7 @@ from basincheck.reading import Reach
 from basincheck.rig import sandbox
 from basincheck.rig.basin import Basin, Plan, RigError, kill_and_wait
 
-from .system import get, get_json, wait_for
+from .system import BASIN, get, get_json, wait_for
 
 
 class SmallBasin(Basin):

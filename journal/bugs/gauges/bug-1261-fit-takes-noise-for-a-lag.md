@@ -6,6 +6,9 @@
 
 **Cause.** Unless the river turns, a lag cannot be told from another zero or slope, so every lag fits. `best_lag` in `operate/calibrate/curve.rs` charges only 0.09 mm for 900 s, which noise outweighs. The residuals are then taken with that lag, and hide the error.
 
-**Fix.** Open. Believe a lag only if it gains clearly more than noise can, as by a share of the residual. Otherwise take none, or the leaver's. Say so if lags that fit equally well give tables which differ by much.
+**Fix.** No lag is sought unless the reference both rises and falls by 100 mm. A lag must also lower the mean residual by 3/√n of itself, for n samples.
+A first try had no test of the turn, and also compared the lag with half the reference's interval, where interpolation smooths the noise. Noise still won a lag of 450 s in one record of 60, and true lags were cut to 30 s, which put tables 34 mm off where 30 are allowed.
 
-**Test.** `test_known_issue_newcomers_tables_are_right_if_the_river_only_falls`. Its control is `test_newcomers_tables_are_right_if_their_record_has_a_crest`.
+**Test.** `test_newcomers_tables_are_right_if_the_river_only_falls`. Its control is `test_newcomers_tables_are_right_if_their_record_has_a_crest`. Also `noise_is_no_lag_on_a_river_that_never_turns` and `a_crest_shows_a_true_lag`.
+
+**Cost.** None measured. A true lag still cannot be seen on a river that never turns, and the table is then off by what the river moves in that time.

@@ -6,6 +6,8 @@
 
 **Cause.** `Args::set_up` in `joining/site.rs` writes `config.toml` first, and reads the gauge only if that file is new. Only an error removes the file again.
 
-**Fix.** Open. Check the gauge before the configuration gets its name, or for as long as the site has no identity.
+**Fix.** The gauge is checked for as long as the site has no identity. The station itself now withholds such a value too (bug 1302).
 
-**Test.** `test_known_issue_a_join_that_was_interrupted_still_checks_the_byte_order`. It passes without the signal.
+**Test.** `test_a_join_that_was_interrupted_still_checks_the_byte_order`.
+
+**Cost.** None.

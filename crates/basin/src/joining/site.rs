@@ -102,8 +102,9 @@ impl Args {
         self.options.provide(&config, self.role, &self.name, enrolment)?;
         let site = Site::load(self.role, &config)
             .with_context(|| format!("{} cannot be set up as a {}", self.name, self.role))?;
-        // A station that runs may have its gauge's port open.
-        if is_new || self.staff_mm.is_some() {
+        // A station that runs may have its gauge's port open. One without an identity has never run.
+        let is_unfinished = matches!(&site.kind, Kind::Node { identity, .. } if !identity.exists());
+        if is_new || is_unfinished || self.staff_mm.is_some() {
             self.check_gauge(&config)?;
         }
         // Only now is the directory known to be this role's, whose user may read no other's secrets.

@@ -134,9 +134,15 @@ fn best_lag(stages: &Series, reference: &Series) -> Lag {
     const CAP_MM: f64 = 300.0;
     /// Still water fits every lag, so a lag must gain this much for each second to be believed.
     const PRICE_MM: f64 = 0.0001;
+    /// Noise alone makes some lag fit best, by up to so many times the mean residual's standard error.
+    const BY_CHANCE: f64 = 3.0;
     let stride = stages.samples().len().div_ceil(LAG_SEARCH_SAMPLES).max(1);
     let low_mm = reference.samples().iter().map(|it| it.1).min().unwrap_or(0).into();
     let none = Lag { seconds: 0, low_mm, depth_mm: f64::INFINITY };
+    // Unless the river turns, a lag looks like another zero or slope, and noise would choose it.
+    if f64::from(reference.turn_mm()) < MIN_BAND_MM {
+        return none;
+    }
     let enough = MIN_SAMPLES.max(pairs(stages, reference, none, stride).len() * 9 / 10);
     let cost = |lag: Lag| {
         let pairs = Some(pairs(stages, reference, lag, stride)).filter(|it| it.len() >= enough)?;
@@ -151,9 +157,14 @@ fn best_lag(stages: &Series, reference: &Series) -> Lag {
         let near = (best.seconds - width_s..=best.seconds + width_s).step_by(step_s);
         cheapest(near.map(|seconds| Lag { seconds, ..best }).collect())
     };
-    cheapest(Vec::from([f64::INFINITY, 1000.0].map(|depth_mm| {
+    let best = cheapest(Vec::from([f64::INFINITY, 1000.0].map(|depth_mm| {
         [(MAX_LAG_S, 100), (75, 25), (15, 5)].into_iter().fold(Lag { depth_mm, ..none }, refine)
-    })))
+    })));
+    let least_gain = 1.0 + BY_CHANCE / (enough as f64).sqrt();
+    match cost(none).zip(cost(best)) {
+        Some(((without_mm, _), (with_mm, _))) if without_mm <= with_mm * least_gain => none,
+        _ => best,
+    }
 }
 
 fn band_width_mm(pairs: &[Pair]) -> f64 {
@@ -252,4 +263,50 @@ fn quantile(pairs: &[Pair], share: f64, value: impl Fn(&Pair) -> f64) -> f64 {
         left <= 0.0
     });
     reached.map_or(0.0, |(value, _)| *value)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    /// Of two gauges on one zero, with noise: the lag that is found, and the table's worst error.
+    fn fit(river_mm: fn(f64) -> f64, hours: i64, lag_s: i64, seed: u64) -> (i64, u32) {
+        let mut random = StdRng::seed_from_u64(seed);
+        let [reference, stages] = [0, lag_s].map(|lag_s| {
+            Series::from_iter((0..hours * 3600).step_by(60).map(|second| {
+                let mm = river_mm((second - lag_s) as f64) + random.gen_range(-7.0..7.0);
+                (1000 * second, mm.round() as i32)
+            }))
+        });
+        let fit = Fit::new(&stages, &reference.without_glitches(), None).unwrap();
+        (fit.lag_s, fit.table.points().iter().map(|it| it.0.abs_diff(it.1)).max().unwrap())
+    }
+
+    fn recession_mm(second: f64) -> f64 {
+        1500.0 + 2500.0 * (-second / 30_000.0).exp()
+    }
+
+    #[test]
+    fn noise_is_no_lag_on_a_river_that_never_turns() {
+        let rise_mm = |second| 1000.0 + second / 3.6;
+        for seed in 0..20 {
+            for (river_mm, hours) in [(recession_mm as fn(_) -> _, 6), (rise_mm, 3), (rise_mm, 12)]
+            {
+                let (lag_s, error_mm) = fit(river_mm, hours, 0, seed);
+                assert!(error_mm <= 25, "{error_mm} mm at {lag_s} s: {hours} hours, seed {seed}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_crest_shows_a_true_lag() {
+        for (seed, true_s) in (0..).zip([-600, -120, 120, 300, 600]) {
+            let (lag_s, error_mm) =
+                fit(|second| recession_mm(2.0 * (second - 10_800.0).abs()), 6, true_s, seed);
+            assert!(lag_s.abs_diff(true_s) <= 60 && error_mm <= 25, "{lag_s} s, {error_mm} mm");
+        }
+    }
 }

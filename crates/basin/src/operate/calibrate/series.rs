@@ -23,6 +23,17 @@ impl Series {
         &self.0
     }
 
+    /// The lesser of its greatest rise and its greatest fall.
+    pub fn turn_mm(&self) -> u32 {
+        let (mut lowest, mut highest, mut rise_mm, mut fall_mm) = (i32::MAX, i32::MIN, 0, 0);
+        for &(_, mm) in &self.0 {
+            (lowest, highest) = (lowest.min(mm), highest.max(mm));
+            (rise_mm, fall_mm) =
+                (mm.abs_diff(lowest).max(rise_mm), mm.abs_diff(highest).max(fall_mm));
+        }
+        rise_mm.min(fall_mm)
+    }
+
     pub fn map(&self, convert: impl Fn(i32) -> i32) -> Self {
         Self(self.0.iter().map(|&(time_ms, mm)| (time_ms, convert(mm))).collect())
     }
