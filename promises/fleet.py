@@ -51,10 +51,7 @@ def judge_reach(judge: Judge, line: dict, shown: dict) -> None:
     sizes = {len(world.members(reach, it)[0]) for it in [*epochs, epochs[-1] + GRACE_EPOCHS]}
     is_formed = is_formed and len(states) in sizes
     judge.check(102, is_formed, "the margin is not that of the states", evidence)
-    is_blank = shown.get("epoch") is None
-    is_resized = len({len(world.members(reach, it)[0]) for it in epochs[-3:]}) > 1
-    blank = "the reach has just been resized" if is_blank and is_resized else None
-    doubt = world.excuse_final(reach, epochs[-1]) or blank
+    doubt = world.excuse_final(reach, epochs[-1])
     if shown["signing"]:
         has_signed = any((reach, it) in judge.saved for it in epochs)
         judge.check(103, has_signed, "a reach that has stopped is signing", evidence, doubt)

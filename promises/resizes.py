@@ -144,13 +144,12 @@ async def close(rig: Rig) -> None:
     rig.record.add("closing", sent=sent, reach="r01", status=status, errors=errors[-400:])
 
 
-async def end_closed(rig: Rig, absent: Sequence[Node] = ()) -> None:
+async def end_closed(rig: Rig) -> None:
     await rig.finish()
     for station in rig.stations("r01"):
         has_identity = "PRIVATE KEY" in (station.home / "identity.key").read_text()
         is_erased = not has_identity and not (await rig.keys(station)).get("holds_share")
-        excuse = "it was not running at the closing" if station in absent else None
-        rig.check(128, is_erased, "a closed reach's station kept its secrets", station.name, excuse)
+        rig.check(128, is_erased, "a closed reach's station kept its secrets", station.name)
     await check_alerts(rig, rig.relays()[0])
     await export_and_audit(rig)
 
@@ -169,7 +168,7 @@ async def closing_in_a_flood(rig: Rig) -> None:
     await rig.epochs(REST_EPOCHS + 2)
     await rig.heal()
     await rig.epochs(5)
-    await end_closed(rig, absent)
+    await end_closed(rig)
 
 
 @scenario
