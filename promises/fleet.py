@@ -75,7 +75,7 @@ def judge_reach(judge: Judge, line: dict, shown: dict) -> None:
         judge.check(102, is_counted, "a sound witness is down", f"{evidence} {down}", doubt)
     for it in shown["stations"]:
         if it["name"] in judge.nodes and all(world.is_member(it["name"], reach, e) for e in epochs):
-            judge_station(judge, reach, it, span, can_see, blank)
+            judge_station(judge, reach, it, span, can_see)
 
 
 def judge_station(
@@ -84,10 +84,9 @@ def judge_station(
     shown: dict,
     span: tuple[float, float],
     can_see: bool,
-    blank: str | None,
 ) -> None:
     world, name, state = judge.world, shown["name"], shown["state"]
-    excuse = world.excuse_signing(reach, world.epoch_at(reach, span[1])) or blank
+    excuse = world.excuse_signing(reach, world.epoch_at(reach, span[1]))
 
     def evidence() -> str:
         return f"at {judge.when(span[1])}: {name} is {state}: {shown['why']}"
