@@ -215,8 +215,7 @@ def test_known_issue_witnesses_whose_clocks_jump_ahead_drop_no_record(river: Riv
         raise CrestLost
 
 
-@pytest.mark.xfail(strict=True, raises=CrestLost, reason="a closed reach takes no kept reports")
-def test_known_issue_a_station_that_is_back_after_a_closing_gives_its_record(river: River) -> None:
+def test_a_station_that_is_back_after_a_closing_gives_its_record(river: River) -> None:
     with river.without_witnesses():
         river.pass_a_crest()
         river.kill(STATIONS[:1])
@@ -233,8 +232,7 @@ def test_known_issue_a_station_that_is_back_after_a_closing_gives_its_record(riv
         raise CrestLost
 
 
-@pytest.mark.xfail(strict=True, raises=ClosedEarly, reason="each erases its key by its own clock")
-def test_known_issue_a_closing_reach_outlasts_a_jump_of_its_stations_clocks(river: River) -> None:
+def test_a_closing_reach_outlasts_a_jump_of_its_stations_clocks(river: River) -> None:
     river.restart_on_the_clock(STATIONS[:2])
     with river.closing() as end:
         wait_for("the stations to know", lambda: all(map(river.closed_from, STATIONS)))

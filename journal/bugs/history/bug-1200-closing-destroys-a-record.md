@@ -9,6 +9,8 @@ That breaks P123 and P13: the stations were neither destroyed, emptied nor swapp
 **Cause.** `is_over` in `crates/protocol/src/node/closed.rs` does not ask whether the record is empty, and a witness at rest ignores `LateReports`.
 By the code, a station that is in touch loses the rest of a long record too, since it sends twelve entries an epoch and rests 24 epochs after the date.
 
-**Fix.** Open. Let a witness at rest answer greetings and take late reports. Let a station erase its shares as now, but keep its identity until its record is delivered.
+**Fix.** Witnesses at rest answer greetings and take late reports. A station erases its shares as before, but keeps its identity until three witnesses have saved its record, or for a day. It drops the entries from the closing on, so the closing bounds the record and no word on the time is needed.
 
-**Test.** `test_known_issue_a_station_that_is_back_after_a_closing_gives_its_record` in `interop/test_records_and_clocks.py`.
+**Test.** `test_a_station_that_is_back_after_a_closing_gives_its_record` in `interop/test_records_and_clocks.py`.
+
+**Cost.** Such a station's identity lasts longer than its shares. The record is lost if the reach's witnesses have all been replaced.
