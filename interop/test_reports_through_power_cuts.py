@@ -3,8 +3,6 @@
 from http import HTTPStatus
 from pathlib import Path
 
-import pytest
-
 from support.basin import small_basin
 from support.power import powered
 from support.system import get_json, status_of, wait_for
@@ -13,12 +11,7 @@ from support.system import get_json, status_of, wait_for
 CARD_SIZE = "200M"
 
 
-class ReportsLost(Exception):
-    """The relay gave a reading with its bound, and no server has that epoch's reports any more."""
-
-
-@pytest.mark.xfail(strict=True, raises=ReportsLost, reason="nobody syncs them unless a client asks")
-def test_known_issue_a_power_cut_leaves_the_reports_of_signed_readings(tmp_path: Path) -> None:
+def test_a_power_cut_leaves_the_reports_of_signed_readings(tmp_path: Path) -> None:
     with (
         small_basin(tmp_path, witnesses=5, period_ms=1000, delta_ms=60) as basin,
         powered(basin, tmp_path, CARD_SIZE) as power,
@@ -41,5 +34,4 @@ def test_known_issue_a_power_cut_leaves_the_reports_of_signed_readings(tmp_path:
         urls = [basin.url(f"/v1/reaches/r01/epochs/{it}") for it in bounded]
         assert all(get_json(url)["status"] == "signed" for url in urls)
         lost = [url for url in urls if status_of(f"{url}/reports") == HTTPStatus.NOT_FOUND]
-        if lost:
-            raise ReportsLost(f"{len(lost)} of {len(urls)}")
+        assert not lost

@@ -35,7 +35,10 @@ impl Archive {
         let Some(turn) = self.open_turn() else {
             return self.voucher().map_or(Ok(()), |voucher| self.keep_voucher(voucher));
         };
-        self.save_reports().inspect(|()| self.crowding().turn.store(turn, Relaxed))
+        // No reading waits for a sync of its reports at a crowded relay, so that is done here.
+        let must_sync = self.is_crowded() && !self.has_spare_reports();
+        let saved = if must_sync { self.sync_reports() } else { self.save_reports() };
+        saved.inspect(|()| self.crowding().turn.store(turn, Relaxed))
     }
 
     /// `None` if the disk is crowded, and the reach has had its present turn.

@@ -338,6 +338,7 @@ async fn admit_outcome(reach: &Arc<Reach>, event: EventJson) -> Result<(), Fault
         (Verdict::Signed { level_mm, .. }, _)
             if held.and_then(Outcome::level_mm) != Some(level_mm) =>
         {
+            reports::await_sync(&reach.archive, epoch).await;
             reach.admit_readings(window, vec![claim]).await
         }
         (Verdict::Missed, Some(Encoded(proof))) if held != Some(Outcome::Missed) => {

@@ -22,6 +22,7 @@ use crate::reach::{Reach, lock};
 
 /// Less than the time after a deadline at which streams give up on an epoch.
 const BRACKET_WAIT: Duration = Duration::from_millis(500);
+const SYNC_WAIT: Duration = Duration::from_millis(250);
 const SAVE_EVERY: Duration = Duration::from_secs(1);
 
 /// The stream's next event that is no report. The reports before it are taken.
@@ -56,6 +57,15 @@ pub async fn await_bracket(archive: &Archive, epoch: Epoch) {
     };
     let quarter = Duration::from_millis(archive.schedule().period_ms / 4);
     tokio::time::timeout(quarter.min(BRACKET_WAIT), comes).await.ok();
+}
+
+/// Holds a new reading back until its reports would outlast a power cut. The stations keep none of a signed
+/// epoch, and the witnesses sync none. A slow disk delays the reading only so long, and a crowded one not at all.
+pub async fn await_sync(archive: &Archive, epoch: Epoch) {
+    if archive.has_reports_in_memory(epoch) && !archive.is_crowded() {
+        let eighth = Duration::from_millis(archive.schedule().period_ms / 8);
+        tokio::time::timeout(eighth.min(SYNC_WAIT), archive.reports_synced()).await.ok();
+    }
 }
 
 async fn take_live(reach: &Arc<Reach>, epoch: Epoch, events: &[ReportEventJson]) {
@@ -97,7 +107,7 @@ pub async fn fetch(
     reach.disk.in_turn(turns, reach.disk.aside(take)).await?
 }
 
-/// Saves the live reports with each reading, and syncs them for a client that waits. A disk that fails
+/// Saves the live reports with each reading, and syncs them for whoever waits. A disk that fails
 /// is worth a warning, and never stops the readings.
 pub async fn keep_saving(reach: Arc<Reach>) {
     let (mut changes, mut syncs) = (reach.archive.changes(), reach.archive.report_syncs_wanted());

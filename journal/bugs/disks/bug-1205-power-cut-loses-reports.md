@@ -8,6 +8,9 @@ That breaks P13 and P100. Nothing is lost if a client has just asked the relay f
 **Cause.** A witness never syncs its spare reports, "since each of the witnesses has them" (`crates/archive/src/reports/spare.rs`). A relay syncs only when a client waits (`keep_saving` in `crates/relay/src/reports.rs`), and a station keeps nothing of a signed epoch.
 So all copies wait for the kernel, which by default takes about half a minute.
 
-**Fix.** Open. Have the relay sync an epoch's reports with its reading. That costs one more sync for each epoch and reach, so a crowded relay should put them into its shared log.
+**Fix.** A relay syncs an epoch's reports before it records the new reading. A disk that is slow holds the reading back for at most 250 ms, and the sync goes on.
+A relay of over 256 reaches syncs them at its turn instead, so there the same cut can still lose 16 epochs of reports.
 
-**Test.** `test_known_issue_a_power_cut_leaves_the_reports_of_signed_readings` in `interop/test_reports_through_power_cuts.py`.
+**Test.** `test_a_power_cut_leaves_the_reports_of_signed_readings` in `interop/test_reports_through_power_cuts.py`.
+
+**Cost.** One more sync for each epoch and reach at a relay, and each reading waits for it.

@@ -2,7 +2,7 @@
 //!
 //! Each seat has a fixed place in each epoch: a level, a signature and a checksum, 72 bytes in all. The
 //! checksum also covers the epoch, its scale and the author's key, so an empty, torn or misplaced entry reads as no
-//! report. A file is synced before a client is given its newest reports, and at a stop. What else a power
+//! report. A file is synced before a client is given its newest reports or their reading, and at a stop. What else a power
 //! cut loses is fetched again from whoever still has it.
 //!
 //! A file has places for the charter's seats. Where the reach has grown beyond those, the file is written
@@ -75,6 +75,8 @@ pub struct ReportFiles {
     doubted: Mutex<BTreeSet<u64>>,
     /// Those that an earlier run left, and that this one has not synced. The same may hold of them.
     inherited: Mutex<BTreeSet<u64>>,
+    /// The file whose name was last made durable.
+    named: Mutex<Option<u64>>,
     pub(super) vouchers: Vouchers,
     /// Held for each change. It guards the file that [`ReportFiles::write_for_good`] has left open.
     writing: Mutex<Option<(u64, File)>>,
@@ -92,6 +94,7 @@ impl ReportFiles {
                 .into(),
             inherited: numbers.clone().into(),
             numbers: numbers.into(),
+            named: Mutex::default(),
             doubted: Mutex::default(),
             unsynced: Mutex::default(),
             vouchers: Vouchers::new(dir),
@@ -108,7 +111,7 @@ impl ReportFiles {
         let numbers = lock(&anew.numbers).clone();
         lock(&self.unsynced).retain(|it| numbers.contains(it));
         self.end.fetch_max(anew.end.load(SeqCst), SeqCst);
-        *lock(&self.numbers) = numbers;
+        (*lock(&self.numbers), *lock(&self.named)) = (numbers, None);
         self.vouchers.save_the_lost()
     }
 
@@ -239,6 +242,7 @@ impl ReportFiles {
         if lock(&self.numbers).insert(number) {
             // The file that was whole may have been lost.
             self.forget(number, Finding::Whole);
+            *lock(&self.named) = None;
         }
         lock(&self.unsynced).insert(number);
         self.end.fetch_max(epoch.saturating_add(1), SeqCst);
@@ -281,7 +285,11 @@ impl ReportFiles {
         // Somebody may have deleted it.
         if let Some(file) = saved::open(&path)? {
             let synced = if is_sound { file.sync_data() } else { write_again(&path) };
-            synced.and_then(|()| durable::sync_parent(&path)).map_err(at(&path))?;
+            synced.map_err(at(&path))?;
+            if *lock(&self.named) != Some(number) {
+                durable::sync_parent(&path).map_err(at(&path))?;
+                *lock(&self.named) = Some(number);
+            }
         }
         lock(&self.doubted).remove(&number);
         lock(&self.unsynced).remove(&number);
