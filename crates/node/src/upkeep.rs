@@ -4,9 +4,11 @@ use std::sync::{Arc, Mutex};
 
 use basin_archive::Archive;
 use basin_protocol::roster::Rosters;
+use bytes::Bytes;
 use tokio::sync::watch;
 
 use crate::lock;
+use crate::mail::Post;
 
 /// What a site's own program has measured.
 #[derive(Clone, Copy)]
@@ -34,11 +36,23 @@ struct Shared {
 pub struct OpenReach {
     pub archive: Archive,
     rosters: Arc<Mutex<Rosters>>,
+    /// A relay has no machine.
+    machine: Option<Post<Bytes>>,
 }
 
 impl Upkeep {
     pub fn add_reach(&self, archive: Archive, rosters: Rosters) {
-        lock(&self.0.reaches).push(OpenReach { archive, rosters: Arc::new(rosters.into()) });
+        self.add_with(archive, rosters, None);
+    }
+
+    pub(crate) fn add_with(
+        &self,
+        archive: Archive,
+        rosters: Rosters,
+        machine: Option<Post<Bytes>>,
+    ) {
+        let rosters = Arc::new(rosters.into());
+        lock(&self.0.reaches).push(OpenReach { archive, rosters, machine });
     }
 
     pub fn reaches(&self) -> Vec<OpenReach> {
@@ -65,6 +79,11 @@ impl Upkeep {
 }
 
 impl OpenReach {
+    /// Gives the machine a message as if it were its own, unless too many are waiting.
+    pub fn hand_in(&self, message: Bytes) {
+        self.machine.iter().for_each(|it| it.send(message.clone()));
+    }
+
     /// All that the daemon knows by now.
     pub fn rosters(&self) -> Rosters {
         let mut rosters = lock(&self.rosters);

@@ -1,8 +1,9 @@
 //! A daemon's slow chores, in a thread beside it: changing to the next wire format, deleting old
-//! history and reports, copying spare reports, and reading the site's own figures.
+//! history and reports, copying spare reports and lost history, and reading the site's own figures.
 
 mod changeover;
 mod figures;
+mod lost_history;
 mod programs;
 mod pruning;
 mod readiness;
@@ -39,6 +40,7 @@ pub fn start(role: Role, config: &Path) -> Result<Upkeep> {
             never = pruning::run(&client, &upkeep) => match never {},
             never = receipts::run(&client, &upkeep, &config), if role == Role::Witness => match never {},
             never = spares::run(&client, &upkeep), if role == Role::Witness => match never {},
+            never = lost_history::run(&client, &upkeep, &config), if role == Role::Witness => match never {},
             () = changeover::wait(role, &client, &upkeep) => programs.change_to_next(),
         }
     };

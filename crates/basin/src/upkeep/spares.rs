@@ -7,6 +7,7 @@ use std::convert::Infallible;
 use std::pin::pin;
 
 use basin_api::client::Client;
+use basin_archive::SPARE_REPORT_EPOCHS;
 use basin_node::Upkeep;
 use basin_protocol::roster::Rosters;
 use basin_reading::{NodeKey, ReachId};
@@ -17,7 +18,6 @@ use tokio::time::sleep;
 use tracing::debug;
 
 use super::shortest_period;
-use crate::shared::system::now_ms;
 
 /// A witness that is away is asked again after so many.
 const PAUSE_PERIODS: u32 = 12;
@@ -51,7 +51,10 @@ pub async fn run(client: &Client, upkeep: &Upkeep) -> Infallible {
             }
             let copying =
                 copyings.entry(archive.reach()).or_insert_with(|| Copying::new(archive.clone()));
-            for witness in &rosters.in_force(now_ms()).witnesses {
+            // One that has just left may have the only copies. The newest roster has the right address.
+            let oldest = rosters.at(archive.open_epoch().saturating_sub(SPARE_REPORT_EPOCHS));
+            let listed = rosters.since(oldest.generation).iter().flat_map(|it| &it.witnesses);
+            for witness in BTreeMap::from_iter(listed.map(|it| (it.key, it))).into_values() {
                 if !busy.contains(&witness.key) && !done.contains(&(witness.key, archive.reach())) {
                     let (copying, address) = (copying.clone(), witness.http.clone());
                     let errand = Errand { copying, rosters: rosters.clone(), address };

@@ -222,3 +222,18 @@ async fn a_history_that_has_lost_every_roster_is_served_only_once_they_are_back(
     eventually("it serves again", async || status_of(&relay.http, &leaves[0]).await == 200).await;
     assert!(relay.archive.latest().unwrap().datum.is_some());
 }
+
+/// What a write does not read, no failed read can make it spoil.
+#[test]
+fn a_new_report_changes_no_byte_of_the_others() {
+    let rig = Rig::new(Group::unhurried(), 9);
+    let (epoch, node) = (rig.first_epoch, crate::reports::keeper(&rig));
+    node.archive.record_reports(epoch, &reports(&rig, epoch, 1..=29, 1000)).unwrap();
+    let written = || {
+        let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.lines().find_map(|it| it.strip_prefix("wchar: ")?.parse::<u64>().ok()).unwrap()
+    };
+    let before = written();
+    node.archive.record_reports(epoch, &reports(&rig, epoch, 30..=30, 1000)).unwrap();
+    assert_eq!((written() - before, node.archive.reports(epoch).len()), (72, 30));
+}

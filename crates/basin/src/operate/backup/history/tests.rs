@@ -40,7 +40,7 @@ fn back_up(dir: &Path, later: &[(Epoch, Outcome)]) -> Archive {
     let reach =
         Reach { id: ID, schedule: SCHEDULE, charter: Digest([1; 32]), key: signer().key().0 };
     let mut writer = Writer::create(&dir.join("backup")).unwrap();
-    copy(reach, None, Vec::new(), &dir.join("old"), &mut writer).unwrap();
+    copy(reach, None, vec![b"amendment".into()], &dir.join("old"), &mut writer).unwrap();
     writer.finish().unwrap();
     archive
 }
@@ -61,6 +61,16 @@ fn a_restore_adds_all_that_is_proved_and_keeps_what_is_newer() {
     assert_eq!(new.outcomes(3550..=3622), old.outcomes(3550..=3622));
     assert_eq!(new.page(3550), Some(old.page(3550).unwrap()));
     assert_eq!(new.outcomes(3623..=3624), [None, Some(reading(3624, 1234).1)]);
+}
+
+#[test]
+fn a_backup_brings_the_rosters_of_its_history() {
+    let dir = tempfile::tempdir().unwrap();
+    back_up(dir.path(), &[]);
+    let new = Archive::open(&dir.path().join("new"), ID, SCHEDULE).unwrap();
+    read_into(dir.path(), Some(&new)).unwrap();
+    let kept = new.kept_rosters().unwrap();
+    assert!(matches!(kept, basin_archive::KeptRosters::Found(it) if it == ["amendment"]));
 }
 
 #[test]
