@@ -7,8 +7,11 @@ use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::{fs, io};
 
+use basin_archive::saved;
 use tracing::warn;
 
 use crate::{files, lock};
@@ -17,13 +20,29 @@ pub struct AddressBook {
     /// Locked while it is written.
     path: Mutex<PathBuf>,
     entries: Mutex<BTreeMap<String, Vec<SocketAddr>>>,
+    is_read: AtomicBool,
 }
 
 impl AddressBook {
     pub fn open(dir: &Path) -> Self {
         let path = dir.join("addresses.json");
-        let entries = fs::read(&path).ok().and_then(|it| serde_json::from_slice(&it).ok());
-        Self { path: path.into(), entries: Mutex::new(entries.unwrap_or_default()) }
+        let book = Self { path: path.into(), entries: Mutex::default(), is_read: false.into() };
+        // The reader logs a failure, and it is tried again before the file is written.
+        book.read().ok();
+        book
+    }
+
+    /// Adds what the file holds, unless that has been done.
+    fn read(&self) -> io::Result<()> {
+        if !self.is_read.load(SeqCst) {
+            let file = saved::read_json::<BTreeMap<_, _>>(&lock(&self.path));
+            let mut all = file.unless_damaged()?.unwrap_or_default();
+            let mut entries = lock(&self.entries);
+            all.append(&mut entries);
+            *entries = all;
+            self.is_read.store(true, SeqCst);
+        }
+        Ok(())
     }
 
     /// Asks no name server.
@@ -49,9 +68,31 @@ impl AddressBook {
     }
 
     fn save(&self) -> io::Result<()> {
+        self.read()?;
         let path = lock(&self.path);
         let json = serde_json::to_vec(&*lock(&self.entries))?;
         path.parent().map_or(Ok(()), fs::create_dir_all)?;
         files::replace(&path, &json, files::PUBLIC_MODE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn addresses_that_cannot_be_read_are_not_written_over() {
+        let dir = tempfile::tempdir().unwrap();
+        let [path, aside] = ["addresses.json", "aside"].map(|it| dir.path().join(it));
+        let address = ["192.0.2.1:7000".parse().unwrap()];
+        AddressBook::open(dir.path()).note("first:7000", &address);
+        fs::rename(&path, &aside).unwrap();
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+        let book = AddressBook::open(dir.path());
+        book.note("second:7000", &address);
+        assert!(path.is_symlink());
+        fs::rename(&aside, &path).unwrap();
+        book.note("third:7000", &address);
+        assert_eq!(lock(&AddressBook::open(dir.path()).entries).len(), 3);
     }
 }

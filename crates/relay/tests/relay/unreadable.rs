@@ -13,13 +13,14 @@ use crate::kept_reports::{Flooded, by_the_minute, is_signed_for, place, spare};
 use crate::reports::{reports, until_holding};
 use crate::rig::{Group, REACH, Rig, RunningRelay, client, eventually, identity};
 
-/// Root may read a file of any mode, so a link to itself takes the file's place until this is dropped.
+/// Root may read a file of any mode, so until this is dropped, a link to a file that the kernel lets nobody read
+/// takes the file's place.
 struct Unreadable(PathBuf);
 
 impl Unreadable {
     fn make(path: &Path) -> Self {
         fs::rename(path, path.with_added_extension("aside")).unwrap();
-        std::os::unix::fs::symlink(path, path).unwrap();
+        std::os::unix::fs::symlink("/proc/sys/vm/drop_caches", path).unwrap();
         Self(path.into())
     }
 }
@@ -236,4 +237,23 @@ fn a_new_report_changes_no_byte_of_the_others() {
     let before = written();
     node.archive.record_reports(epoch, &reports(&rig, epoch, 30..=30, 1000)).unwrap();
     assert_eq!((written() - before, node.archive.reports(epoch).len()), (72, 30));
+}
+
+#[tokio::test]
+async fn a_relay_serves_no_proof_of_the_key_that_its_disk_has_damaged() {
+    let mut rig = Rig::new(Group::unhurried(), 3);
+    rig.start(0..1);
+    let relay = rig.relay();
+    relay.until_keyed().await;
+    let genuine = relay.archive.keyed();
+    drop(relay);
+    let path = rig.config.pin_dir.join("r07.proof.json");
+    let sound = fs::read(&path).unwrap();
+    for place in (0..sound.len()).step_by(7) {
+        let mut damaged = sound.clone();
+        damaged[place] ^= 1;
+        fs::write(&path, damaged).unwrap();
+        let keyed = basin_relay::Relay::open(&rig.config).unwrap().archives()[0].keyed();
+        assert!(keyed.is_none() || keyed == genuine, "byte {place}");
+    }
 }

@@ -20,6 +20,10 @@ fn reading(epoch: Epoch, level_mm: i32) -> (Epoch, Outcome) {
 
 /// Backs up a page with one missed epoch, and these outcomes after it.
 fn back_up(dir: &Path, later: &[(Epoch, Outcome)]) -> Archive {
+    back_up_with(dir, later, Vec::new())
+}
+
+fn back_up_with(dir: &Path, later: &[(Epoch, Outcome)], amendments: Vec<Vec<u8>>) -> Archive {
     let archive = Archive::open(&dir.join("old"), ID, SCHEDULE).unwrap();
     let page = Page {
         reach: ID,
@@ -40,7 +44,7 @@ fn back_up(dir: &Path, later: &[(Epoch, Outcome)]) -> Archive {
     let reach =
         Reach { id: ID, schedule: SCHEDULE, charter: Digest([1; 32]), key: signer().key().0 };
     let mut writer = Writer::create(&dir.join("backup")).unwrap();
-    copy(reach, None, vec![b"amendment".into()], &dir.join("old"), &mut writer).unwrap();
+    copy(reach, None, amendments, &dir.join("old"), &mut writer).unwrap();
     writer.finish().unwrap();
     archive
 }
@@ -66,7 +70,7 @@ fn a_restore_adds_all_that_is_proved_and_keeps_what_is_newer() {
 #[test]
 fn a_backup_brings_the_rosters_of_its_history() {
     let dir = tempfile::tempdir().unwrap();
-    back_up(dir.path(), &[]);
+    back_up_with(dir.path(), &[], vec![b"amendment".into()]);
     let new = Archive::open(&dir.path().join("new"), ID, SCHEDULE).unwrap();
     read_into(dir.path(), Some(&new)).unwrap();
     let kept = new.kept_rosters().unwrap();
