@@ -73,7 +73,10 @@ impl Vouchers {
         let (_writing, from_epoch) = (lock(&self.writing), signed.voucher.from_epoch);
         let held = self.held(key)?;
         if self.at(key, from_epoch).is_none_or(|it| signed.voucher.replaces(&it.voucher)) {
-            self.save(&signed)?;
+            // A file that cannot be read may hold a newer one.
+            if !lock(&self.unread).contains(&self.path(from_epoch)) {
+                self.save(&signed)?;
+            }
             lock(held).insert(from_epoch, signed);
         }
         Ok(())
