@@ -269,7 +269,7 @@ def test_a_controller_that_comes_after_a_stranger_keeps_its_connection_too(dam):
 class Mosquitto:
     """A broker that wants a password, and a subscriber to all that it is sent."""
 
-    def __init__(self, directory, is_persistent=False, retains=True):
+    def __init__(self, directory, is_persistent=False, retains=True, max_qos=2):
         self.port = free_port()
         self._login = ["-h", "127.0.0.1", "-p", str(self.port), "-u", "dam", "-P", "secret"]
         self._heard = directory / "heard"
@@ -281,7 +281,7 @@ class Mosquitto:
         self._config.write_text(
             f"listener {self.port} 127.0.0.1\npassword_file {passwords}\nuser root\n"
             f"persistence {json.dumps(is_persistent)}\npersistence_location {directory}/\n"
-            f"retain_available {json.dumps(retains)}\n"
+            f"retain_available {json.dumps(retains)}\nmax_qos {max_qos}\n"
         )
         (directory / "password").write_text("secret\n")
         self.dam_config = f"""
@@ -390,10 +390,11 @@ def test_mqtt_tells_of_a_reading_a_conflict_and_the_dams_death(tmp_path, source)
         assert broker.topics() == {"north/v2/online", "north/v2/r01"}
 
 
+@pytest.mark.parametrize(("retains", "max_qos"), [(False, 2), (True, 0), (False, 0)])
 def test_a_broker_that_retains_nothing_gets_the_readings_and_the_last_will(
-    tmp_path, source
+    tmp_path, source, retains, max_qos
 ) -> None:
-    broker = Mosquitto(tmp_path, retains=False)
+    broker = Mosquitto(tmp_path, retains=retains, max_qos=max_qos)
     with broker.up():
         with run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address], broker.dam_config):
             publish_a_reading(source, broker)

@@ -3,8 +3,12 @@
 //! Every answer is bounded in size and in time. Nothing is verified here.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::pin::Pin;
 use std::sync::{Arc, Mutex, OnceLock};
+use std::task::{Context, Poll};
 use std::time::Duration;
+use std::{io, vec};
 
 use basin_reading::Roster;
 use basin_reading::warning::Code;
@@ -15,6 +19,7 @@ use hyper::http::request;
 use hyper::{Request, Response};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy;
+use hyper_util::client::legacy::connect::dns::Name;
 use hyper_util::client::legacy::connect::{Connect, HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use rustls::{ClientConfig, RootCertStore};
@@ -23,6 +28,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::lock;
+use crate::names::RESOLVER;
 use crate::wire::{ErrorJson, WITH_REPORTS};
 
 /// Twice the longest honest answer, which is 1,000 signed outcomes.
@@ -90,9 +96,9 @@ fn brief(words: &str) -> String {
 /// A server is written `host:port`, or as an `http://` or `https://` URL. A path begins with `/`.
 #[derive(Clone)]
 pub struct Client {
-    http: legacy::Client<HttpConnector, Full<Bytes>>,
+    http: legacy::Client<Tcp, Full<Bytes>>,
     /// Made at its first use, since most programs never need to read the system's certificates.
-    https: Arc<OnceLock<legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>>>,
+    https: Arc<OnceLock<legacy::Client<HttpsConnector<Tcp>, Full<Bytes>>>>,
     timeout: Duration,
     head: HeadRoom,
     turns: Arc<Mutex<BTreeMap<String, Arc<Semaphore>>>>,
@@ -105,7 +111,7 @@ pub fn rosters_path(known: &Roster) -> String {
 }
 
 impl Client {
-    /// `timeout` covers a whole request, or the opening of a stream.
+    /// `timeout` covers a whole request, or the opening of a stream, but not the first lookup of a name.
     pub fn new(timeout: Duration) -> Self {
         Self::with_room(timeout, HEAD_OF_BASIN)
     }
@@ -166,6 +172,7 @@ impl Client {
         if let Some(id) = last_event_id {
             request = request.header("last-event-id", id);
         }
+        prepare(request.uri_ref()).await;
         let open = async {
             let response = self.send(request, Bytes::new()).await?;
             if !response.status().is_success() {
@@ -183,6 +190,7 @@ impl Client {
         request: request::Builder,
         body: Bytes,
     ) -> Result<u16, ClientError> {
+        prepare(request.uri_ref()).await;
         self.in_turn(server, async { Ok(self.send(request, body).await?.status().as_u16()) }).await
     }
 
@@ -192,6 +200,7 @@ impl Client {
         request: request::Builder,
         body: Bytes,
     ) -> Result<Answer, ClientError> {
+        prepare(request.uri_ref()).await;
         self.in_turn(server, async { Answer::read(self.send(request, body).await?).await }).await
     }
 
@@ -226,8 +235,43 @@ impl Client {
     }
 }
 
-fn tcp(timeout: Duration) -> HttpConnector {
-    let mut connector = HttpConnector::new();
+/// Gives the connector the answers of [`RESOLVER`]. The connector fills in the port.
+#[derive(Clone)]
+struct SharedLookups;
+
+impl tower_service::Service<Name> for SharedLookups {
+    type Response = vec::IntoIter<SocketAddr>;
+    type Error = io::Error;
+    type Future = Pin<Box<dyn Future<Output = io::Result<Self::Response>> + Send>>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, name: Name) -> Self::Future {
+        Box::pin(
+            async move { Ok(RESOLVER.addresses(&on_any_port(name.as_str())).await?.into_iter()) },
+        )
+    }
+}
+
+fn on_any_port(host: &str) -> String {
+    format!("{host}:0")
+}
+
+fn prepare(url: Option<&hyper::Uri>) -> impl Future<Output = ()> + use<> {
+    let host = url.and_then(hyper::Uri::host).map(on_any_port);
+    async {
+        if let Some(host) = host {
+            RESOLVER.prepare(&host).await;
+        }
+    }
+}
+
+type Tcp = HttpConnector<SharedLookups>;
+
+fn tcp(timeout: Duration) -> Tcp {
+    let mut connector = HttpConnector::new_with_resolver(SharedLookups);
     connector.set_nodelay(true);
     connector.set_connect_timeout(Some(timeout));
     connector
@@ -235,7 +279,7 @@ fn tcp(timeout: Duration) -> HttpConnector {
 
 /// Trusts the system's certificates, or those that `SSL_CERT_FILE` names.
 #[allow(deprecated, reason = "it lacks post-quantum key exchange, but every answer is public")]
-fn tls(timeout: Duration) -> HttpsConnector<HttpConnector> {
+fn tls(timeout: Duration) -> HttpsConnector<Tcp> {
     let (mut roots, found) = (RootCertStore::empty(), rustls_native_certs::load_native_certs());
     for error in found.errors {
         tracing::warn!(%error, "cannot read a trusted certificate");

@@ -3,6 +3,7 @@
 //! A dam needs only this crate to follow a reach, and none of the protocol.
 
 pub mod client;
+pub mod names;
 mod reported_events;
 mod sample;
 pub mod wire;

@@ -12,14 +12,15 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use basin_api::names::RESOLVER;
 use basin_api::wire::OutcomeJson;
 use basin_reading::Epoch;
 use futures_util::future::select_ok;
 use rumqttc::{AsyncClient, ConnectionError, Event, EventLoop, LastWill, MqttOptions, Packet, QoS};
 use serde::Serialize;
 use serde_json::json;
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -32,6 +33,14 @@ const KEEP_ALIVE: Duration = Duration::from_secs(5);
 const RECONNECT_AFTER: Duration = Duration::from_secs(1);
 const ONLINE_EVERY: Duration = Duration::from_secs(1);
 const QUEUED_MESSAGES: usize = 16;
+/// The QoS of the last will, and whether it is retained, the best first. MQTT 3.1.1 has no way to say that
+/// a broker lacks either. Such a broker just drops whoever asks for it.
+const WILLS: [(QoS, bool); 4] = [
+    (QoS::AtLeastOnce, true),
+    (QoS::AtLeastOnce, false),
+    (QoS::AtMostOnce, true),
+    (QoS::AtMostOnce, false),
+];
 
 #[derive(Clone, PartialEq, Serialize)]
 struct Message {
@@ -110,24 +119,25 @@ pub async fn publish(
 ) {
     let connect = async || -> Result<Infallible> {
         let host = answering_host(&broker).await?;
-        let options = |retains| {
+        let options = |(qos, retains)| {
             let mut options = MqttOptions::new(&broker.client_id, &host, broker.port);
             options.set_keep_alive(KEEP_ALIVE);
-            let will =
-                LastWill::new(topic(&broker, "online"), online(None), QoS::AtLeastOnce, retains);
+            let will = LastWill::new(topic(&broker, "online"), online(None), qos, retains);
             options.set_last_will(will);
             if let Some(username) = &broker.username {
                 options.set_credentials(username, password.clone().unwrap_or_default());
             }
             options
         };
-        let Err(error) = session(&broker, options(true), &panel, &is_up).await;
-        // MQTT 3.1.1 has no way to say that nothing is retained. Such a broker just drops whoever asks for it.
-        let is_silent = matches!(error.downcast_ref(), Some(ConnectionError::NetworkTimeout));
-        if is_silent || is_up.load(Relaxed) {
-            return Err(error);
+        let [better @ .., least] = WILLS;
+        for will in better {
+            let Err(error) = session(&broker, options(will), &panel, &is_up).await;
+            let is_silent = matches!(error.downcast_ref(), Some(ConnectionError::NetworkTimeout));
+            if is_silent || is_up.load(Relaxed) {
+                return Err(error);
+            }
         }
-        session(&broker, options(false), &panel, &is_up).await
+        session(&broker, options(least), &panel, &is_up).await
     };
     loop {
         let Err(error) = connect().await;
@@ -138,16 +148,20 @@ pub async fn publish(
     }
 }
 
-/// The first of a name's addresses to take a connection. The client would wait at the first until it gave up.
+/// The first of a name's addresses to take a connection. Given the name, the client would look it up
+/// within its own short patience, and wait at the first address until it gave up.
 async fn answering_host(broker: &Broker) -> Result<String> {
-    let addresses = Vec::from_iter(lookup_host((broker.host.as_str(), broker.port)).await?);
-    if addresses.len() < 2 {
-        return Ok(broker.host.clone());
-    }
-    Ok(first_to_answer(addresses).await?.ip().to_string())
+    let addresses = RESOLVER.addresses(&format!("{}:{}", broker.host, broker.port)).await?;
+    let address = match addresses[..] {
+        [only] => only,
+        _ => first_to_answer(addresses).await?,
+    };
+    // Unlike its `ip()`, this keeps the interface of a link-local address.
+    Ok(address.to_string().rsplit_once(':').context("it has no port")?.0.into())
 }
 
 async fn first_to_answer(addresses: Vec<SocketAddr>) -> Result<SocketAddr> {
+    ensure!(!addresses.is_empty(), "its name has no address");
     let first = select_ok(addresses.into_iter().map(|it| Box::pin(TcpStream::connect(it))));
     let (stream, _) =
         timeout(KEEP_ALIVE, first).await.context("none of its addresses answers")??;
@@ -169,13 +183,13 @@ async fn session(
     panel: &watch::Receiver<Panel>,
     is_up: &AtomicBool,
 ) -> Result<Infallible> {
-    let retains = options.last_will().is_some_and(|it| it.retain);
+    let (qos, retains) = options.last_will().map_or(WILLS[0], |it| (it.qos, it.retain));
     let (client, mut events) = AsyncClient::new(options, QUEUED_MESSAGES);
     events.poll().await?; // The first event is the broker's welcome.
     // An empty message takes the retained one away.
-    client.publish(topic(broker, "online"), QoS::AtLeastOnce, retains, "").await?;
+    client.publish(topic(broker, "online"), qos, retains, "").await?;
     let ended = tokio::select! {
-        ended = drive(&mut events, retains, is_up) => ended,
+        ended = drive(&mut events, (qos, retains), is_up) => ended,
         ended = repeat_online(&client, broker, panel) => ended,
         ended = publish_changes(&client, broker, panel.clone()) => ended,
     };
@@ -206,14 +220,24 @@ async fn repeat_online(
 }
 
 /// A broker may welcome a client and then drop it for what it publishes, so only an acknowledgement counts.
-async fn drive(events: &mut EventLoop, retains: bool, is_up: &AtomicBool) -> Result<Infallible> {
+/// With QoS 0 that is the answer to a ping.
+async fn drive(
+    events: &mut EventLoop,
+    (qos, retains): (QoS, bool),
+    is_up: &AtomicBool,
+) -> Result<Infallible> {
     loop {
-        if let Event::Incoming(Packet::PubAck(_)) = events.poll().await? {
-            is_up.store(true, Relaxed);
+        let event = events.poll().await?;
+        if matches!(event, Event::Incoming(Packet::PubAck(_) | Packet::PingResp))
+            && !is_up.swap(true, Relaxed)
+        {
             if !retains {
                 tracing::info!(
                     "the MQTT broker refuses a retained last will, so the dam's is not retained"
                 );
+            }
+            if qos == QoS::AtMostOnce {
+                tracing::info!("the MQTT broker refuses QoS 1, so the dam's last will has QoS 0");
             }
         }
     }

@@ -1,66 +1,20 @@
 //! Looking up the witnesses' host names.
 //!
-//! A name server may take seconds, so each name is looked up on a thread that lasts no longer than that.
-//! A witness's reaches mostly name the same hosts, and share the thread and its answer.
+//! A witness's reaches mostly name the same hosts, and share each [lookup](basin_api::names), which may take seconds.
 //! Meanwhile the node knocks where the name last led.
 
 use std::collections::BTreeMap;
 use std::net::{Ipv6Addr, SocketAddr};
-use std::sync::{Arc, Mutex};
-use std::thread;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use basin_reading::ReachId;
+use basin_api::names::Found;
 
 use super::Links;
 use super::address::lack_of_route;
-use crate::lock;
-use crate::mail::Ringer;
 
 /// How often the names of witnesses that are not connected are looked up again.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
-
-type Found = Result<Vec<SocketAddr>, String>;
-
-#[derive(Default)]
-struct Name {
-    found: Option<(Found, Instant)>,
-    /// A lookup runs while there are any.
-    askers: BTreeMap<ReachId, Ringer>,
-}
-
-/// The lookups of all reaches.
-#[derive(Default)]
-pub struct Names(Arc<Mutex<BTreeMap<String, Name>>>);
-
-impl Names {
-    /// An answer from `since` or later. If there is none yet, the asker is rung once there is.
-    fn find(
-        &self,
-        (host, since): (&str, Instant),
-        (reach, ringer): (ReachId, &Ringer),
-        look_up: impl FnOnce(&str) -> Found + Send + 'static,
-    ) -> Option<Found> {
-        let mut names = lock(&self.0);
-        let name = names.entry(host.into()).or_default();
-        if let Some((found, _)) = name.found.as_ref().filter(|(_, at)| since <= *at) {
-            return Some(found.clone());
-        }
-        if name.askers.is_empty() {
-            let (names, host) = (Arc::clone(&self.0), host.to_owned());
-            let work = move || {
-                let found = Some((look_up(&host), Instant::now()));
-                let asked = lock(&names).insert(host, Name { found, askers: BTreeMap::new() });
-                asked.unwrap_or_default().askers.values().for_each(Ringer::ring);
-            };
-            if let Err(error) = thread::Builder::new().name("lookup".into()).spawn(work) {
-                return Some(Err(error.to_string()));
-            }
-        }
-        name.askers.insert(reach, ringer.clone());
-        None
-    }
-}
 
 /// Finds the addresses of one reach's witnesses.
 pub struct Locator {
@@ -98,9 +52,9 @@ impl Locator {
                 self.pending.entry(host).or_insert(since);
             }
         }
-        let asker = (endpoint.reach, &endpoint.ringer);
         self.pending.retain(|host, since| {
-            let book = Arc::clone(&network.book);
+            let (book, ringer) = (Arc::clone(&network.book), endpoint.ringer.clone());
+            let asker = (endpoint.reach.0, move || ringer.ring());
             let look_up = move |it: &str| book.look_up(it).map_err(|error| error.to_string());
             let found = match host.parse() {
                 Ok(address) => Some(Ok(vec![address])),
@@ -128,40 +82,15 @@ fn usable(mut found: Vec<SocketAddr>, own: SocketAddr) -> Found {
 #[cfg(test)]
 mod tests {
     use std::net::UdpSocket;
-    use std::sync::mpsc;
 
     use basin_protocol::Identity;
     use basin_protocol::machine::Peer;
-    use basin_reading::Member;
+    use basin_reading::{Member, ReachId};
     use basin_transport::{Settings, Transport, Versions};
 
     use super::*;
+    use crate::mail::Ringer;
     use crate::network::{AddressBook, Network};
-
-    #[test]
-    fn a_thousand_reaches_share_one_lookup_and_a_stale_answer_is_not_given() {
-        let (names, since) = (Names::default(), Instant::now());
-        let ((ring, rung), (answer, answered)) = (mpsc::channel(), mpsc::channel::<Found>());
-        let (ringer, answered) =
-            (Ringer::new(move || ring.send(()).unwrap()), Mutex::new(answered));
-        let answered = Arc::new(answered);
-        let find = |reach, since| {
-            let answered = Arc::clone(&answered);
-            let look_up = move |_: &str| lock(&answered).recv().unwrap();
-            names.find(("w1:7000", since), (ReachId(reach), &ringer), look_up)
-        };
-        assert!((1..=1000).all(|reach| find(reach, since).is_none()));
-        assert_eq!(Arc::strong_count(&answered), 2, "more than one lookup runs");
-        answer.send(Err("first".into())).unwrap();
-        assert_eq!(rung.iter().take(1000).count(), 1000);
-        assert_eq!(find(7, since), Some(Err("first".into())));
-
-        let later = Instant::now();
-        assert_eq!(find(7, later), None);
-        answer.send(Err("second".into())).unwrap();
-        rung.recv().unwrap();
-        assert_eq!(find(7, later), Some(Err("second".into())));
-    }
 
     #[test]
     fn a_station_that_starts_without_a_name_server_knocks_where_the_name_last_led() {

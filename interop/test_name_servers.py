@@ -1,0 +1,72 @@
+"""A dam and a command whose first name server is dead, so that every lookup takes 5 s."""
+
+import contextlib
+import ctypes
+import os
+import socket
+import subprocess
+import threading
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+from basincheck.rig import sandbox
+
+from support.basin import small_basin
+from support.dam import GOOD, run_dam
+from support.system import BASIN, wait_for
+from test_dam import Mosquitto
+
+pytestmark = pytest.mark.skipif(
+    os.geteuid() != 0 or not sandbox.is_available(), reason="it needs a resolv.conf of its own"
+)
+
+DEAD, LIVE = "127.53.0.1", "127.53.0.2"
+CLONE_NEWNS, MS_BIND, MS_REC, MS_PRIVATE = 0x20000, 0x1000, 0x4000, 0x40000
+LIBC = ctypes.CDLL(None)
+
+
+def answer_with_loopback(link: socket.socket) -> None:
+    with contextlib.suppress(OSError):
+        while True:
+            query, asker = link.recvfrom(512)
+            end = query.index(0, 12) + 5
+            is_for_ipv4 = query[end - 4 : end - 2] == b"\0\1"
+            head = query[:2] + b"\x81\x80\0\1\0" + bytes([is_for_ipv4]) + bytes(4)
+            record = b"\xc0\x0c\0\1\0\1\0\0\0\x3c\0\4\x7f\0\0\1" * is_for_ipv4
+            link.sendto(head + query[12:end] + record, asker)
+
+
+@pytest.fixture
+def use_the_name_servers(tmp_path: Path) -> Iterator[Callable[[], None]]:
+    """A new process calls it before its program starts."""
+    (conf := tmp_path / "resolv.conf").write_text(f"nameserver {DEAD}\nnameserver {LIVE}\n")
+
+    def enter() -> None:
+        assert LIBC.unshare(CLONE_NEWNS) == 0
+        assert LIBC.mount(None, b"/", None, MS_REC | MS_PRIVATE, None) == 0
+        assert LIBC.mount(bytes(conf), b"/etc/resolv.conf", None, MS_BIND, None) == 0
+
+    with (
+        socket.socket(type=socket.SOCK_DGRAM) as dead,
+        socket.socket(type=socket.SOCK_DGRAM) as live,
+    ):
+        dead.bind((DEAD, 53))
+        live.bind((LIVE, 53))
+        threading.Thread(target=answer_with_loopback, args=[live], daemon=True).start()
+        yield enter
+
+
+def test_a_dead_name_server_hides_no_source_and_no_broker(
+    tmp_path: Path, use_the_name_servers: Callable[[], None]
+) -> None:
+    broker, options = Mosquitto(tmp_path), {"preexec_fn": use_the_name_servers}
+    mqtt = broker.dam_config.replace("127.0.0.1", "broker.example.org")
+    with small_basin(tmp_path, witnesses=5) as basin, broker.up():
+        basin.up()
+        relay = basin.url("").replace("127.0.0.1", "relay.example.org")
+        with run_dam(tmp_path / "dam", basin.key_pem(), None, [relay], **options) as dam:
+            dam.wait_until(quality=GOOD)
+        with run_dam(tmp_path, basin.key_pem(), None, [basin.url("")], mqtt, **options):
+            wait_for("the dam online", broker.online)
+        subprocess.run([BASIN, "status", relay], check=True, **options)
