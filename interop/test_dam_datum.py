@@ -15,7 +15,7 @@ from support.witnesses import reports, sign, voucher
 
 @pytest.mark.parametrize("fault", ["unwritable", "damaged", "cut short", "another key"])
 def test_a_restart_does_not_make_a_new_datum_good(tmp_path: Path, fault: str) -> None:
-    saved = tmp_path / "r01.voucher.json"
+    saved = tmp_path / "r01.dam.toml.voucher.json"
 
     def expect(quality: int, generation: int, datum: str) -> None:
         with ScriptedSource() as source:
@@ -27,7 +27,7 @@ def test_a_restart_does_not_make_a_new_datum_good(tmp_path: Path, fault: str) ->
 
     if fault == "unwritable":
         # No permission stops root.
-        (tmp_path / "r01.voucher.json.draft").mkdir()
+        (tmp_path / f"{saved.name}.draft").mkdir()
     expect(GOOD, 1, "NGVD29")
     wait_for("the saved voucher", lambda: list(tmp_path.rglob(saved.name)))
     if fault == "damaged":
@@ -98,3 +98,24 @@ def test_reports_on_the_old_datum_give_no_level_once_a_calibration_covers_their_
                 assert dam.block().level_mm != 3000
             source.send(*reports(date + 2, 483_000, date))
             dam.wait_until(quality=BRACKETED, level_mm=483_000)
+
+
+@pytest.mark.parametrize("earlier_name", ["r01.voucher.json", "r01.renamed.toml.voucher.json"])
+@pytest.mark.parametrize("place", [".", "evidence"])
+def test_an_upgraded_or_renamed_dam_keeps_its_datum_beside_a_converted_one(
+    tmp_path: Path, earlier_name: str, place: str
+) -> None:
+    old, new = (
+        voucher(SECRET, PERIOD_MS, generation, WITNESSES, f"scale {generation}\ndatum {datum}\n")
+        for generation, datum in [(1, "NGVD29"), (2, "NAVD88")]
+    )
+    (tmp_path / place).mkdir(exist_ok=True)
+    (earlier := tmp_path / place / earlier_name).write_text(json.dumps(old))
+    (tmp_path / "r01.standby.toml.voucher.json").write_text(json.dumps(new))
+    for _ in range(2):
+        with ScriptedSource() as source:
+            source.voucher = new
+            with run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address]) as dam:
+                dam.wait_until(quality=OTHER_DATUM)
+                wait_for("a file of its own", (tmp_path / "r01.dam.toml.voucher.json").exists)
+        earlier.unlink(missing_ok=True)

@@ -148,7 +148,9 @@ def test_a_dam_stays_good_while_every_witness_that_it_knew_is_replaced(tmp_path,
         basin.command("swap", "--out", "w1", "--in", "w2")
 
         def have_dropped_it() -> bool:
-            saved = [(tmp_path / name / "r01.voucher.json").read_text() for name in sources]
+            saved = [
+                (tmp_path / name / "r01.dam.toml.voucher.json").read_text() for name in sources
+            ]
             blocks = [dam.block() for dam in dams]
             assert {(block.quality, block.skipped_epochs) for block in blocks} == {(GOOD, 0)}
             return '"w1"' not in "".join(saved)

@@ -4,15 +4,9 @@ import contextlib
 from collections.abc import Iterator
 from pathlib import Path
 
-import pytest
-
 from support.basin import SmallBasin, small_basin
 from support.dam import BRACKETED, GOOD, OTHER_DATUM, Dam
 from support.system import BASIN, free_port, running, wait_for, wait_for_port
-
-
-class OnAnotherDatum(Exception):
-    """A controller whose set points are not converted is told to act on the new datum's level."""
 
 
 @contextlib.contextmanager
@@ -41,8 +35,7 @@ def change_the_datum(basin: SmallBasin, home: Path) -> None:
     basin.command("swap", f"--list={home / 'list.csv'}")
 
 
-@pytest.mark.xfail(strict=True, raises=OnAnotherDatum, reason="both save one `r01.voucher.json`")
-def test_known_issue_a_dam_keeps_its_datum_when_its_neighbour_is_converted(tmp_path: Path) -> None:
+def test_a_dam_keeps_its_datum_when_its_neighbour_is_converted(tmp_path: Path) -> None:
     north, standby = tmp_path / "north.toml", tmp_path / "standby.toml"
     with small_basin(tmp_path) as basin:
         for trace in basin.directory.glob("traces/*.csv"):
@@ -61,5 +54,4 @@ def test_known_issue_a_dam_keeps_its_datum_when_its_neighbour_is_converted(tmp_p
         with dam_of(basin, north) as dam:
             decided = (GOOD, BRACKETED, OTHER_DATUM)
             block = wait_for("a verdict", lambda: (it := dam.block()).quality in decided and it)
-    if block.quality != OTHER_DATUM:
-        raise OnAnotherDatum(block)
+    assert block.quality == OTHER_DATUM

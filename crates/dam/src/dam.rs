@@ -1,5 +1,6 @@
 //! The loop that hands the sources' news to the guards, and shows, saves and logs what they make of it.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -110,9 +111,9 @@ pub struct Dam {
 }
 
 impl Dam {
-    pub fn new(config: &Config) -> Result<Self> {
+    pub fn new(config: &Config, config_path: &Path) -> Result<Self> {
         let evidence = Evidence::open(&config.evidence_dir)?;
-        let mut reaches = Vec::new();
+        let (mut reaches, mut writer) = (Vec::new(), Writer::spawn()?);
         for entry in &config.reaches {
             let pin = Pin { reach: entry.reach, key: entry.key()? };
             let mut guard = Guard::new(pin.reach, pin.key, entry.period_ms, Clocks::read())
@@ -123,10 +124,9 @@ impl Dam {
                 tracing::error!(reach = %entry.reach, %dir, "alarm: there is evidence of a conflict");
                 guard.raise_alarm();
             }
-            let name = format!("{}.voucher.json", pin.reach);
-            let voucher_file =
-                VoucherFile([&config.dir, &config.evidence_dir].map(|it| it.join(&name)));
-            let saved_bare = voucher_file.restore(&pin, &mut guard)?.map(Arc::new);
+            let dirs = [&config.dir, &config.evidence_dir].map(|it| Path::new(".").join(it));
+            let voucher_file = VoucherFile::new(pin.reach, config_path, dirs);
+            let saved_bare = voucher_file.restore(&pin, &mut guard, &mut writer)?.map(Arc::new);
             let doubts = watch::Sender::new(());
             reaches.push(Reach {
                 pin,
@@ -141,7 +141,7 @@ impl Dam {
         }
         let statuses = reaches.iter().map(|reach| reach.guard.status()).collect();
         let panel = watch::Sender::new(Panel { heartbeat: 0, reaches: statuses });
-        Ok(Self { reaches, panel, evidence, writer: Writer::spawn()?, conflicts: 0 })
+        Ok(Self { reaches, panel, evidence, writer, conflicts: 0 })
     }
 
     /// Returns only if the configuration turns out to be wrong.
@@ -182,7 +182,7 @@ impl Dam {
         match news {
             News::Reading(offered) => self.judge_reading(position, offered, &source)?,
             News::Report(offered) => {
-                if !reach.guard.offer_report(offered) {
+                if !reach.guard.offer_report(offered, &source) {
                     reach.doubts.send_replace(());
                 }
             }

@@ -36,7 +36,12 @@ impl Evidence {
         let files = fs::read_dir(&self.dir)
             .with_context(|| format!("cannot read {}", self.dir.display()))?;
         let names = files.flatten().map(|file| file.file_name());
-        Ok(names.filter(|name| name.to_string_lossy().starts_with(&prefix)).count())
+        // A draft that a power cut has left counts too.
+        let is_evidence = |name: &str| {
+            let epoch = name.strip_prefix(&prefix).and_then(|it| it.split_once(".json"));
+            epoch.is_some_and(|(it, _)| it.starts_with(|c: char| c.is_ascii_digit()))
+        };
+        Ok(names.filter(|name| is_evidence(&name.to_string_lossy())).count())
     }
 
     /// If the disk fails, the alarm stands all the same and the log holds the evidence.
@@ -100,6 +105,7 @@ mod tests {
         for epoch in 1..MAX_FILES_A_REACH as u64 + 5 {
             keep(epoch, 1).unwrap();
         }
+        fs::write(dir.path().join("r07-key.pem"), "no evidence").unwrap();
         assert_eq!(evidence.count(ReachId(7)).unwrap(), MAX_FILES_A_REACH);
         assert_eq!(evidence.count(ReachId(70)).unwrap(), 0);
     }

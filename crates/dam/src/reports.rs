@@ -20,7 +20,7 @@ use crate::datum::Generations;
 
 /// A reading is good for two epochs, and the dam's time may be loose by as much.
 const NEAR_EPOCHS: u64 = 3;
-/// Room for what a few sources send as their streams open.
+/// Room for what one source sends as its stream opens.
 const MAX_WAITING: usize = 512;
 
 #[derive(Default)]
@@ -31,7 +31,8 @@ pub struct Reports {
     recovery: u64,
     levels_mm: BTreeMap<Epoch, BTreeMap<NodeKey, i32>>,
     /// Those that came before the time was known, or that no voucher so far bears out.
-    waiting: VecDeque<ReportEventJson>,
+    /// Each source has its own queue, so that a liar pushes out only its own.
+    waiting: BTreeMap<String, VecDeque<ReportEventJson>>,
     /// When each witness was last asked, and the [position](basin_reading::ChainPosition::number) that it told.
     positions: BTreeMap<NodeKey, (u64, u64)>,
     /// When each witness was last asked and knew no roster beyond the dam's.
@@ -105,19 +106,22 @@ impl Reports {
     }
 
     /// Returns whether it could judge the report. If not, the roster may have changed.
-    pub fn offer(&mut self, offered: ReportEventJson, now_ms: Option<u64>) -> bool {
+    pub fn offer(&mut self, offered: ReportEventJson, source: &str, now_ms: Option<u64>) -> bool {
         let is_judged = now_ms.and_then(|now_ms| self.judge(&offered, now_ms)).is_some();
         if !is_judged {
-            self.waiting.truncate(MAX_WAITING - 1);
-            self.waiting.push_front(offered);
+            let queue = self.waiting.entry(source.into()).or_default();
+            queue.truncate(MAX_WAITING - 1);
+            queue.push_front(offered);
         }
         is_judged
     }
 
     /// The owner calls this when it has learned the time or a voucher.
     pub fn judge_again(&mut self, now_ms: Option<u64>) {
-        for offered in std::mem::take(&mut self.waiting).into_iter().rev() {
-            self.offer(offered, now_ms);
+        for (source, queue) in std::mem::take(&mut self.waiting) {
+            for offered in queue.into_iter().rev() {
+                self.offer(offered, &source, now_ms);
+            }
         }
     }
 

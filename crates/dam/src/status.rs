@@ -160,7 +160,9 @@ impl Status {
 
     /// The level that a controller reads at this moment, and its quality.
     pub fn shown(&self, clocks: Clocks) -> (Quality, Option<Level>) {
-        let is_fresh = |it: &Level| self.is_fresh(it.at, clocks);
+        // An expired level can become fresh again, when the dam learns the time better.
+        let is_overtaken = |it: &Level| self.last.is_some_and(|last| last.at.epoch > it.at.epoch);
+        let is_fresh = |it: &Level| self.is_fresh(it.at, clocks) && !is_overtaken(it);
         let good = self.good.filter(|it| !it.is_ended).map(|it| it.level()).filter(is_fresh);
         let moved = self.moved.map(|(level, _)| level).filter(is_fresh);
         let quality = match self.last {

@@ -9,8 +9,8 @@ use basin_api::wire::{
     Encoded, MAX_EPOCHS_PER_ANSWER, MAX_PAGES_PER_ANSWER, MAX_PROOFS_PER_ANSWER, PageJson,
     ProofJson, RosterTextJson, VoucherJson, VoucherWithRosterJson,
 };
-use basin_reading::Page;
 use basin_reading::warning::Code;
+use basin_reading::{Epoch, Page};
 use serde::Deserialize;
 
 use super::Api;
@@ -40,7 +40,11 @@ pub async fn voucher(Reach(archive): Reach) -> Answer {
     let voucher = VoucherJson::from(&*newest);
     let endorsement = archive.endorsement().filter(|it| it.claim(&newest.voucher).is_some());
     let endorsement = endorsement.as_deref().map(Into::into);
-    Ok(Cache::Seconds(1).on(Json(VoucherWithRosterJson { voucher, roster_text, endorsement })))
+    // A dam asks as a roster comes into force. A cache must not then hold back that roster's voucher.
+    let last_roster = archive.roster_at(Epoch::MAX);
+    let is_outgoing = last_roster.is_some_and(|it| it.from_epoch > newest.voucher.from_epoch);
+    let cache = if is_outgoing { Cache::Never } else { Cache::Seconds(1) };
+    Ok(cache.on(Json(VoucherWithRosterJson { voucher, roster_text, endorsement })))
 }
 
 #[derive(Deserialize)]

@@ -6,6 +6,8 @@
 
 **Cause.** `Status::shown` in `crates/dam/src/status.rs` prefers a good level whenever it is fresh, and a tighter bound on the time makes an expired one fresh again.
 
-**Fix.** Open. End the good level once a later epoch's level has been shown, in `Levels::note_what_is_shown`.
+**Fix.** `Status::shown` gives no level of an earlier epoch than the last one shown. Ending the good level was tried first, but that also took `good_until_ms` out of the MQTT message, where it is still true.
 
-**Tests.** `test_known_issue_a_dams_epoch_does_not_go_back_when_it_learns_the_time_better`, in `interop/test_lying_relays.py`.
+**Tests.** `test_a_dams_epoch_does_not_go_back_when_it_learns_the_time_better`, in `interop/test_lying_relays.py`.
+
+**Cost.** For that one epoch the dam stays at quality 6, where it went back to quality 1.

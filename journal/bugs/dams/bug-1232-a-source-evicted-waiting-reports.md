@@ -6,6 +6,8 @@
 
 **Cause.** Reports that wait for a voucher or for the time share one queue of 512 among all sources (`Reports::offer` in `crates/dam/src/reports.rs`). The honest ones were pushed out, and no stream repeats them. By the code, the same holds at a start and when a reach grows.
 
-**Fix.** Open. Give each source a queue of its own.
+**Fix.** Each source has a queue of its own.
 
-**Tests.** `test_known_issue_a_lying_source_costs_a_dam_no_epoch_at_a_calibration`, in `interop/test_lying_relays.py`.
+**Tests.** `test_a_lying_source_costs_a_dam_no_epoch_at_a_calibration`, in `interop/test_lying_relays.py`.
+
+**Cost.** Up to 512 waiting reports for each source, and not for all together.

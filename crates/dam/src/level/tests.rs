@@ -65,7 +65,7 @@ impl Dam {
     fn give(&mut self, epoch: Epoch, groups: &[(Range<u8>, i32)]) {
         for (stations, level_mm) in groups {
             for station in stations.clone() {
-                self.guard.offer_report(report(station, epoch, *level_mm));
+                self.guard.offer_report(report(station, epoch, *level_mm), "relay");
                 self.look();
             }
         }
@@ -195,7 +195,9 @@ fn a_late_reading_is_good_unless_a_later_epochs_level_has_been_shown() {
 fn a_bracket_on_another_datum_reaches_no_register() {
     let (mut dam, scale) = (Dam::healthy(), Scale { from_epoch: FIRST + 1 });
     dam.until(FIRST + 1, 100);
-    (0..30).for_each(|it| _ = dam.guard.offer_report(report_on(scale, it, FIRST + 1, 251_000)));
+    (0..30).for_each(|it| {
+        _ = dam.guard.offer_report(report_on(scale, it, FIRST + 1, 251_000), "relay")
+    });
     assert_eq!((dam.until(FIRST + 2, 100).shown(), dam.ends()), ((2, 1000), [NONE; 2]));
     let annex =
         VouchedAnnex { scale, datum: "NAVD88".to_owned().try_into().ok(), ..<_>::default() };
@@ -231,7 +233,9 @@ fn the_rate_of_rise_leaves_out_the_step_of_a_calibration_however_early_the_dam_h
                 continue;
             }
             dam.until(epoch, 100);
-            (0..30).for_each(|it| _ = dam.guard.offer_report(report_on(scale, it, epoch, 1300)));
+            (0..30).for_each(|it| {
+                _ = dam.guard.offer_report(report_on(scale, it, epoch, 1300), "relay")
+            });
             dam.sign(epoch, 1300);
             let rise = dam.until(epoch, 4900).registers(32768).1[2];
             assert_eq!(dam.read.last(), Some(&(1, 1300)));

@@ -49,7 +49,9 @@ fn vouched() -> Reports {
 }
 
 fn give(reports: &mut Reports, stations: Range<u8>, epoch: Epoch, level_mm: i32) {
-    stations.for_each(|it| _ = reports.offer(report(it, epoch, level_mm), Some(during(EPOCH))));
+    stations.for_each(|it| {
+        _ = reports.offer(report(it, epoch, level_mm), "relay", Some(during(EPOCH)))
+    });
 }
 
 /// Of a level of 1,450 mm, and the reports behind it.
@@ -68,7 +70,7 @@ fn no_repeat_forgery_replay_or_stranger_narrows_the_bound() {
     let replayed = ReportEventJson { epoch: EPOCH, ..report(28, EPOCH - 1, 1450) };
     let off_scale = report_on(Scale { from_epoch: 9 }, 29, EPOCH, 1450);
     for lie in [report(0, EPOCH, 1451), forged, replayed, off_scale, report(30, EPOCH, 1450)] {
-        reports.offer(lie, Some(during(EPOCH)));
+        reports.offer(lie, "relay", Some(during(EPOCH)));
         assert_eq!(bound(&reports, EPOCH), Some((450, 27)));
     }
     give(&mut reports, 27..28, EPOCH, 1440);
@@ -80,7 +82,7 @@ fn a_new_voucher_counts_the_newcomer_and_drops_the_leaver_from_its_date() {
     let mut reports = vouched();
     give(&mut reports, 0..15, EPOCH - 1, 1450);
     give(&mut reports, 0..15, EPOCH, 1450);
-    assert!(!reports.offer(report(30, EPOCH, 1400), Some(during(EPOCH))));
+    assert!(!reports.offer(report(30, EPOCH, 1400), "relay", Some(during(EPOCH))));
     reports.vouch(&voucher(1, EPOCH, 1..31), &VouchedAnnex::default());
     tell(&mut reports, 100..104, 1, 1);
     reports.judge_again(Some(during(EPOCH)));
@@ -91,9 +93,10 @@ fn a_new_voucher_counts_the_newcomer_and_drops_the_leaver_from_its_date() {
 #[test]
 fn reports_wait_for_the_time_and_those_of_far_epochs_take_no_room() {
     let mut reports = vouched();
-    (0..1000).for_each(|epoch| _ = reports.offer(report(0, epoch, 1450), None));
-    (0..16).for_each(|it| _ = reports.offer(report(it, EPOCH, 1450), None));
-    assert_eq!(reports.waiting.len(), MAX_WAITING);
+    (0..1000).for_each(|epoch| _ = reports.offer(report(0, epoch, 1450), "relay", None));
+    (0..16).for_each(|it| _ = reports.offer(report(it, EPOCH, 1450), "relay", None));
+    assert_eq!(reports.waiting["relay"].len(), MAX_WAITING);
+    (0..1000).for_each(|epoch| _ = reports.offer(report(0, epoch + 2 * EPOCH, 0), "liar", None));
     reports.judge_again(Some(during(EPOCH)));
     assert_eq!(bound(&reports, EPOCH), Some((0, 16)));
     assert_eq!((reports.levels_mm.len(), reports.waiting.len()), (1, 0));
