@@ -11,10 +11,12 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from itertools import groupby, pairwise
+from itertools import groupby
 from pathlib import Path
 from types import ModuleType
+from urllib.request import urlopen
 
 import pytest
 
@@ -89,12 +91,7 @@ def up_with_its_key(basin: SmallBasin) -> Path:
     return key
 
 
-class ReportsHidden(Exception):
-    """The honest relay has every station's report, and the list has not."""
-
-
-@pytest.mark.xfail(strict=True, raises=ReportsHidden, reason="an old voucher passes for all seats")
-def test_known_issue_a_relay_with_an_old_voucher_hides_no_station_from_the_list_of_reports(
+def test_a_relay_with_an_old_voucher_hides_no_station_from_the_list_of_reports(
     tmp_path: Path,
 ) -> None:
     with small_basin(tmp_path) as basin:
@@ -142,8 +139,26 @@ def test_known_issue_a_relay_with_an_old_voucher_hides_no_station_from_the_list_
 
         with relay_that(basin, lie_if_first(0)) as one, relay_that(basin, lie_if_first(1)) as other:
             both = [one, other]
-            if (count := listed_stations(*sorted(both))) < 7:
-                raise ReportsHidden(f"{count} of 7 stations")
+            assert listed_stations(*sorted(both)) == 7
+
+
+def test_no_cache_may_keep_a_voucher_whose_roster_is_about_to_end(tmp_path: Path) -> None:
+    with small_basin(tmp_path, witnesses=5) as basin, ThreadPoolExecutor() as pool:
+        up_with_its_key(basin)
+        (tmp_path / "table.csv").write_text("raw_mm,level_mm\n0,20\n10000,10020\n")
+        kept = []
+
+        def is_new() -> bool:
+            with urlopen(basin.url("/v1/reaches/r01/voucher")) as answer:
+                kept.append("max-age=1" in answer.headers["cache-control"])
+                return json.load(answer)["generation"] > 0
+
+        done = pool.submit(
+            order, basin, "action,reach,name,value", "calibrate,r01,r01-s01,table.csv"
+        )
+        wait_for("the new voucher", is_new)
+        done.result()
+    assert [it for it, _ in groupby(kept)] == [True, False, True]
 
 
 def poll(dam: Dam, blocks: list[Block], done: threading.Event) -> None:
@@ -161,10 +176,6 @@ def polled(dam: Dam) -> Iterator[list[Block]]:
     finally:
         done.set()
         thread.join()
-
-
-class EpochLost(Exception):
-    """The dam reached an honest relay, and never showed an epoch's level."""
 
 
 def junk_on_a_new_scale(lines: Iterator[bytes]) -> Iterator[bytes]:
@@ -189,8 +200,7 @@ def delaying(leaf: str, delay_s: float) -> Instead:
     return delay
 
 
-@pytest.mark.xfail(strict=True, raises=EpochLost, reason="all sources share the room to wait in")
-def test_known_issue_a_lying_source_costs_a_dam_no_epoch_at_a_calibration(tmp_path: Path) -> None:
+def test_a_lying_source_costs_a_dam_no_epoch_at_a_calibration(tmp_path: Path) -> None:
     with small_basin(tmp_path, witnesses=5, period_ms=5000) as basin:
         set_gauges(basin, 3, 1000)
         basin.up()
@@ -209,16 +219,10 @@ def test_known_issue_a_lying_source_costs_a_dam_no_epoch_at_a_calibration(tmp_pa
                 wait_for("the new voucher", lambda: voucher(basin)["generation"])
                 first = voucher(basin)["from_epoch"]
                 wait_for("a later level", lambda: blocks[-1].epoch > first)
-    if not any(it.epoch == first and it.quality in (GOOD, BRACKETED) for it in blocks):
-        raise EpochLost(first, list(dict.fromkeys((it.epoch, it.quality) for it in blocks)))
+    assert first in {it.epoch for it in blocks if it.quality in (GOOD, BRACKETED)}
 
 
-class WentBack(Exception):
-    """The registers showed an epoch after a later one."""
-
-
-@pytest.mark.xfail(strict=True, raises=WentBack, reason="an expired level becomes fresh again")
-def test_known_issue_a_dams_epoch_does_not_go_back_when_it_learns_the_time_better(
+def test_a_dams_epoch_does_not_go_back_when_it_learns_the_time_better(
     tmp_path: Path,
 ) -> None:
     """Nobody lies here. One relay is slow, and the other is away until nothing is signed."""
@@ -239,8 +243,8 @@ def test_known_issue_a_dams_epoch_does_not_go_back_when_it_learns_the_time_bette
                 is_back.set()
                 unsigned = dam.block().epoch
                 wait_for("a later level", lambda: blocks[-1].epoch > unsigned)
-    if any(later.epoch < earlier.epoch for earlier, later in pairwise(blocks)):
-        raise WentBack([it for it, _ in groupby((it.epoch, it.quality) for it in blocks)])
+    epochs = [it for it, _ in groupby(it.epoch for it in blocks)]
+    assert epochs == sorted(epochs)
 
 
 @pytest.fixture
@@ -253,14 +257,7 @@ def client(monkeypatch: pytest.MonkeyPatch) -> Iterator[ModuleType]:
         del sys.modules[name]
 
 
-class Leaked(Exception):
-    """The client keeps a connection and a thread for each call, long after its timeout."""
-
-
-@pytest.mark.xfail(
-    strict=True, raises=Leaked, reason="a source that is not awaited has no deadline"
-)
-def test_known_issue_a_source_cannot_use_up_the_python_clients_sockets(
+def test_a_source_cannot_use_up_the_python_clients_sockets(
     tmp_path: Path, client: ModuleType
 ) -> None:
     held, done = set(), threading.Event()
@@ -286,16 +283,10 @@ def test_known_issue_a_source_cannot_use_up_the_python_clients_sockets(
             time.sleep(0.1)
         count = len(held)
         done.set()
-    if count > 1:
-        raise Leaked(f"{count} connections")
+    assert count <= 1
 
 
-class MadeUp(Exception):
-    """The reach has never had a datum, and the client says that it has changed."""
-
-
-@pytest.mark.xfail(strict=True, raises=MadeUp, reason="the voucher decides only between two claims")
-def test_known_issue_a_source_cannot_make_up_a_datum_for_the_newest_reading(
+def test_a_source_cannot_make_up_a_datum_for_the_newest_reading(
     tmp_path: Path, client: ModuleType
 ) -> None:
     has_answered = threading.Event()
@@ -319,8 +310,5 @@ def test_known_issue_a_source_cannot_make_up_a_datum_for_the_newest_reading(
         relay_that(basin, with_the_next_reading) as liar,
     ):
         reach = client.Reach("r01", up_with_its_key(basin), [honest, liar], timeout_s=40)
-        try:
-            frame = reach.history("2020-01-01", "2100-01-01")
-        except client.MixedDatums as error:
-            raise MadeUp from error
+        frame = reach.history("2020-01-01", "2100-01-01")
     assert set(frame.datum) == {None}

@@ -84,6 +84,19 @@ def test_a_stream_gives_what_it_missed_though_nothing_more_is_signed(connect: Co
     assert first(2, connect(relay).stream(after=1)) == [2, 3]
 
 
+def test_a_stream_gives_what_an_outage_hid_before_its_first_reading(connect: Connect) -> None:
+    def at(epoch: int) -> dict:
+        return reading(10**9 + epoch, 1)
+
+    relay = saying(latest=[at(1)], stream=[at(4)], epochs=[[at(2), at(3)]])
+    back_at = time.monotonic() + 3 * PERIOD_MS / 1000
+
+    def after_an_outage(leaf: str) -> Iterator[bytes]:
+        return relay(leaf) if leaf != "stream" or time.monotonic() > back_at else iter([])
+
+    assert first(1, connect(after_an_outage).stream()) == [10**9 + 2]
+
+
 def test_a_stream_waits_for_an_unknown_epoch_though_a_liar_denies_it(connect: Connect) -> None:
     relay = saying(stream=[reading(3, 1)], epochs=[marked(2, "unknown"), [reading(2, 1)]])
     liar = saying(epochs=[marked(2, "missed")])

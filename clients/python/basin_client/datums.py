@@ -34,6 +34,28 @@ class Datums:
             datum = datum_of(row)
             self._claims[epoch].append(datum and datum.removeprefix("'"))
 
+    def doubted(self, frame: pd.DataFrame, answers: int) -> pd.DataFrame:
+        """The rows that some source has not given, and whose datum makes the span mixed.
+
+        The voucher denies that datum. But a calibration's first reading comes before its voucher,
+        so only another source's word can show a lie.
+        """
+        named = {it: self._claims_of(it) for it in frame.epoch}
+        is_mixed = len({_plain(it) for claims in named.values() for it in claims}) > 1
+        if not (is_mixed and (voucher := self._newest_voucher)):
+            return frame[:0]
+        denied = [
+            epoch
+            for epoch, claims in named.items()
+            if voucher.scale_from_epoch <= epoch
+            and len(self._claims[epoch]) < answers
+            and _plain(claims[0]) != _plain(voucher.datum)
+        ]
+        return frame[frame.epoch.isin(denied)]
+
+    def is_disputed(self, epoch: int) -> bool:
+        return len(set(self._claims[epoch])) > 1
+
     def named(self, frame: pd.DataFrame) -> pd.DataFrame:
         """Raises `MixedDatums` unless all its levels have one datum."""
         claims = [self._claims_of(it) for it in frame.epoch]

@@ -69,7 +69,7 @@ class Reach:
 
     def stream(self, after: int | None = None) -> Iterator[Reading]:
         """Each reading after that epoch, or from now on: once, in order and for ever."""
-        past = -1
+        past, began_s = -1, time.monotonic()
         if after is None:
             with contextlib.suppress(Unavailable):
                 past = self.latest().epoch
@@ -77,7 +77,10 @@ class Reach:
             # A liar may replay an old reading. `latest` may be old too, so it is only a floor.
             if newest.epoch <= past:
                 continue
-            after = newest.epoch - 1 if after is None else after
+            if after is None:
+                # An outage may have come first. No clock of this machine dates its readings.
+                period_s = newest.time_ms // max(1, newest.epoch) / 1000
+                after = max(past, newest.epoch - 1 - round((time.monotonic() - began_s) / period_s))
             if after < newest.epoch:
                 yield from self._between(after + 1, newest.epoch)
                 after = newest.epoch
@@ -126,6 +129,7 @@ class Reach:
         frame = frame.rename_axis("time").loc[first:last]
         # Sources that lack different epochs differ on a step's first.
         frame = frame[~(frame.time_ms // (step * 1000)).duplicated()] if step else frame
+        self._ask_again(datums, datums.doubted(frame, len(unknowns)), query)
         frame = datums.named(frame)
         # The newest outcomes may just be on their way.
         due_ms, step_ms = (time.time() - DISPUTE_S) * 1000, step * 1000 if step else 1
@@ -154,6 +158,22 @@ class Reach:
             error.frame = frame
             raise error
         return frame
+
+    def _ask_again(self, datums: Datums, doubted: pd.DataFrame, query: dict[str, str]) -> None:
+        """Gets the other sources' word on these rows, which may be newer than their answers."""
+        epochs = set(doubted.epoch)
+
+        def gather(source: Source, deadline: Deadline) -> None:
+            span = {"from": doubted.index[0].isoformat(), "to": doubted.index[-1].isoformat()}
+            for row in source.history(query | span, deadline):
+                if int(row["epoch"]) in epochs and Status(row["status"]) is Status.SIGNED:
+                    datums.note(int(row["epoch"]), row)
+
+        for wait_s in (0, RETRY_S, RETRY_S):
+            if not all(map(datums.is_disputed, epochs)):
+                time.sleep(wait_s)
+                with contextlib.suppress(Unavailable):
+                    self._sources.ask(gather)
 
     def _vouchers(self) -> list[Voucher]:
         return self._sources.ask(

@@ -2,13 +2,23 @@
 
 import contextlib
 import csv
+import io
 import json
 import time
 from collections.abc import Iterator
+from contextvars import ContextVar
+from http.client import HTTPConnection, HTTPResponse
 from typing import Any
 from urllib.error import HTTPError
 from urllib.parse import urlencode, urlsplit
-from urllib.request import HTTPRedirectHandler, Request, build_opener
+from urllib.request import (
+    AbstractHTTPHandler,
+    HTTPHandler,
+    HTTPRedirectHandler,
+    HTTPSHandler,
+    Request,
+    build_opener,
+)
 
 from .reading import Outcome
 
@@ -41,6 +51,56 @@ class Deadline:
         self.at_s += size_bytes / LEAST_BYTES_PER_S
 
 
+# That of the request which this thread is opening.
+_deadline: ContextVar[Deadline] = ContextVar("deadline")
+
+
+class _TimedBytes(io.RawIOBase):
+    """Ends at the deadline. A socket's own timeout begins anew with every byte."""
+
+    def __init__(self, raw: io.RawIOBase, deadline: Deadline) -> None:
+        self._raw, self._deadline = raw, deadline
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int | None:
+        count = self._raw.readinto(buffer)
+        if self._deadline.has_passed():
+            raise TimeoutError("it timed out")
+        return count
+
+    def close(self) -> None:
+        self._raw.close()
+        super().close()
+
+
+class _TimedResponse(HTTPResponse):
+    def __init__(self, *args: Any, **options: Any) -> None:
+        super().__init__(*args, **options)
+        self.fp = io.BufferedReader(_TimedBytes(self.fp.detach(), _deadline.get()))
+
+
+class _Timed(AbstractHTTPHandler):
+    """Holds all of an answer to the deadline: its header, a redirect and a refusal too."""
+
+    def do_open(self, http_class: Any, req: Request, **options: Any) -> HTTPResponse:
+        def connection(host: str, **options: Any) -> HTTPConnection:
+            made: HTTPConnection = http_class(host, **options)
+            made.response_class = _TimedResponse
+            return made
+
+        return super().do_open(connection, req, **options)
+
+
+class _TimedHttp(_Timed, HTTPHandler):
+    pass
+
+
+class _TimedHttps(_Timed, HTTPSHandler):
+    pass
+
+
 class _SameHost(HTTPRedirectHandler):
     """A source must not aim the client at other machines."""
 
@@ -58,7 +118,7 @@ class Source:
         self.address = address
         self._url = f"{url.rstrip('/')}/v1/reaches/{reach}"
         self._timeout_s = timeout_s
-        self._opener = build_opener(_SameHost)
+        self._opener = build_opener(_SameHost, _TimedHttp, _TimedHttps)
 
     def json(self, leaf: str, deadline: Deadline, expected_bytes: int = 0) -> Any:
         """Only the bytes that are expected earn time."""
@@ -78,6 +138,7 @@ class Source:
         return rows
 
     def _lines(self, leaf: str, deadline: Deadline, expected_bytes: int = 0) -> Iterator[str]:
+        _deadline.set(deadline)
         try:
             answer = self._opener.open(f"{self._url}/{leaf}", timeout=self._timeout_s)
         except HTTPError as refusal:
@@ -86,8 +147,6 @@ class Source:
             # Unlike readline, read1 raises an error if an answer in chunks is cut short.
             rest = b""
             while chunk := answer.read1(MAX_LINE_BYTES):
-                if deadline.has_passed():
-                    raise TimeoutError("it timed out")
                 deadline.allow_for(min(len(chunk), expected_bytes))
                 expected_bytes = max(0, expected_bytes - len(chunk))
                 *lines, rest = (rest + chunk).split(b"\n")

@@ -6,6 +6,8 @@
 
 **Cause.** `Relays::batch` in `crates/basin/src/read/reports/fetch.rs` calls an epoch whole once it has a report of each station of the voucher that the relay chose. `Seating` then drops the bound, but asks nobody else.
 
-**Fix.** Open. Call an epoch whole only by the stations that `Seating` proves for it.
+**Fix.** An epoch is whole only when it has a report of every station that `Seating` proves for it.
 
-**Tests.** `test_known_issue_a_relay_with_an_old_voucher_hides_no_station_from_the_list_of_reports`, in `interop/test_lying_relays.py`.
+**Tests.** `test_a_relay_with_an_old_voucher_hides_no_station_from_the_list_of_reports`, in `interop/test_lying_relays.py`.
+
+**Cost.** Every relay is asked for epochs whose stations no relay proves.

@@ -6,6 +6,8 @@
 
 **Cause.** `Sources.ask` in `asking.py` returns once `is_enough`, and notes only the sources that it has waited out as given up. The deadline is looked at only between chunks of a body. A stream that fills gaps returns early in the same way.
 
-**Fix.** Open. Remember every thread that is still running when `ask` returns, and do not ask its source again once that thread's deadline has passed.
+**Fix.** Every read from the socket is held to the deadline, so the header, a redirect and a refusal end there too. Not asking such a source again would have left the threads that had already started.
 
-**Tests.** `test_known_issue_a_source_cannot_use_up_the_python_clients_sockets`, in `interop/test_lying_relays.py`.
+**Tests.** `test_a_source_cannot_use_up_the_python_clients_sockets`, in `interop/test_lying_relays.py`.
+
+**Cost.** None.

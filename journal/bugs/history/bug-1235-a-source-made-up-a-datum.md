@@ -6,6 +6,8 @@
 
 **Cause.** `Datums._claims_of` in `datums.py` asks the voucher only where two sources differ on one epoch. Only the liar had named this one.
 
-**Fix.** Open. Ask the voucher whenever the claims of a span differ.
+**Fix.** If the voucher denies a datum that makes the span mixed, and some source has not given those readings, the sources are asked for them again. The voucher then decides between them, as before. The first idea was to let the voucher decide at once. But a calibration's first reading comes before its voucher, so honest sources would then have given two datums as one.
 
-**Tests.** `test_known_issue_a_source_cannot_make_up_a_datum_for_the_newest_reading`, in `interop/test_lying_relays.py`.
+**Tests.** `test_a_source_cannot_make_up_a_datum_for_the_newest_reading`, in `interop/test_lying_relays.py`.
+
+**Cost.** Up to three more questions and 2 s, only for such a span. If the honest source lacks the reading for longer, the error stays.

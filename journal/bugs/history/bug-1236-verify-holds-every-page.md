@@ -6,6 +6,8 @@
 
 **Cause.** `read_pages` in `crates/basin/src/read/verify/mod.rs` keeps every page. Only those in the checked file itself are limited.
 
-**Fix.** Open. Keep only each page's epochs and the list of its stations' keys, shared between pages, or read the two files in step.
+**Fix.** Each page of `--pages` is checked as it is read. Only its stations' keys are kept, once for each run of pages with the same stations.
 
-**Tests.** `test_known_issue_the_pages_of_a_year_take_under_200_mb`, in `interop/test_verify_memory.py`.
+**Tests.** `test_the_pages_of_a_year_take_under_200_mb`, in `interop/test_verify_memory.py`.
+
+**Cost.** One signature check for each page of that file, needed or not.

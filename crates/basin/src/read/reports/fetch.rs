@@ -15,6 +15,7 @@ use basin_reading::{Epoch, GroupKey, Quorum, ReachId, Schedule, SignedVoucher, V
 use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, stream};
 
+use super::seating::Seating;
 use crate::shared::source::{REQUEST_TIMEOUT, Reach};
 use crate::shared::system::{note, now_ms};
 
@@ -82,21 +83,26 @@ impl Relays {
         Ok((relays, first..end))
     }
 
-    pub fn batches(&self, epochs: Range<Epoch>, every: u64) -> impl Stream<Item = Result<Batch>> {
+    pub fn batches(
+        &self,
+        epochs: Range<Epoch>,
+        every: u64,
+        seating: &Seating,
+    ) -> impl Stream<Item = Result<Batch>> {
         let (length, end) = (every * MAX_REPORT_EPOCHS_PER_ANSWER, epochs.end);
-        let batch = move |start| self.steps(start..end.min(start + length), every);
+        let batch = move |start| self.steps(start..end.min(start + length), every, seating);
         stream::iter(epochs.step_by(length as usize)).map(batch).buffered(BATCHES_AT_ONCE)
     }
 
     /// The first epoch of each step, or else another. Of an outage, stations keep the reports of only some epochs.
-    async fn steps(&self, epochs: Range<Epoch>, every: u64) -> Result<Batch> {
-        let mut batch = self.batch(epochs.clone(), every).await?;
+    async fn steps(&self, epochs: Range<Epoch>, every: u64, seating: &Seating) -> Result<Batch> {
+        let mut batch = self.batch(epochs.clone(), every, seating).await?;
         let step_of = |json: &ReportsJson| (json.outcome.epoch - epochs.start) / every;
         let mut steps = BTreeMap::from_iter(batch.epochs.drain(..).map(|it| (step_of(&it), it)));
         let mut rest = if every > 1 { epochs.clone() } else { 0..0 };
         while let Some(from) = rest.find(|it| !steps.contains_key(&((it - epochs.start) / every))) {
             rest.start = epochs.end.min(from + MAX_REPORT_EPOCHS_PER_ANSWER);
-            let mut all = self.batch(from..rest.start, 1).await?;
+            let mut all = self.batch(from..rest.start, 1, seating).await?;
             // The highest comes first, since it is the crest that people look for.
             all.epochs.sort_by_key(|it| Reverse(it.reports.iter().map(|it| it.level_mm).min()));
             all.epochs.into_iter().for_each(|it| _ = steps.entry(step_of(&it)).or_insert(it));
@@ -107,8 +113,8 @@ impl Relays {
     }
 
     /// Asks one relay after another, until it has the reading and every station's report of every epoch.
-    /// Any other verdict is only one relay's word.
-    async fn batch(&self, epochs: Range<Epoch>, every: u64) -> Result<Batch> {
+    /// Any other verdict is only one relay's word, and so is the choice of the voucher.
+    async fn batch(&self, epochs: Range<Epoch>, every: u64, seating: &Seating) -> Result<Batch> {
         let (checker, Range { start, end }) = (self.checker, epochs.clone());
         let query = format!("from={start}&to={}&every={every}&raw=yes", end - 1);
         let path = format!("/v1/reaches/{}/reports?{query}", checker.reach);
@@ -127,8 +133,7 @@ impl Relays {
                 if lacking.contains(&epoch) {
                     let pooled = checker.pool(found.remove(&epoch), json);
                     if matches!(pooled.outcome.verdict, Verdict::Signed { .. })
-                        && voucher_of(&pooled)
-                            .is_some_and(|it| it.stations.len() == pooled.reports.len())
+                        && voucher_of(&pooled).is_some_and(|it| seating.is_whole(&pooled, &it))
                     {
                         lacking.remove(&epoch);
                     }

@@ -70,7 +70,7 @@ pub async fn run(args: Args) -> Result<()> {
         (u64::from(args.step.unwrap_or(0)) * 1000).div_ceil(reach.schedule.period_ms).max(1);
     let mut plot = Plot::new(reach.id, reach.schedule, epochs.clone(), every);
     let (mut progress, mut last_voucher) = (Progress::new(reach.schedule), None);
-    let (mut batches, mut unproved) = (pin!(relays.batches(epochs.clone(), every)), 0);
+    let (mut batches, mut unproved) = (pin!(relays.batches(epochs.clone(), every, &seating)), 0);
     let (mut without_reports, mut failure) =
         (epochs.end.saturating_sub(epochs.start).div_ceil(every), None);
     let mut unbounded = 0;

@@ -61,11 +61,20 @@ impl Seating {
         Self { stations, end, closed_from }
     }
 
+    fn at(&self, epoch: Epoch) -> Option<&BTreeSet<NodeKey>> {
+        self.stations.range(..=epoch).next_back().filter(|_| epoch < self.end).map(|(_, it)| it)
+    }
+
+    /// Whether each of the epoch's own stations has a report. The reports have been checked by this voucher.
+    pub fn is_whole(&self, json: &ReportsJson, voucher: &Voucher) -> bool {
+        let heard = json.reports.iter().filter_map(|it| voucher.station_key(&it.station));
+        self.at(json.outcome.epoch).is_some_and(|it| it.is_subset(&heard.collect()))
+    }
+
     /// Whether the epoch's own stations prove its bound. The reports have been checked by this voucher.
     pub fn bears_out(&self, json: &ReportsJson, voucher: &Voucher) -> bool {
-        let epoch = json.outcome.epoch;
-        let seated = self.stations.range(..=epoch).next_back().filter(|_| epoch < self.end);
-        let proved_mm = seated.zip(json.outcome.signed_reading()).and_then(|((_, seated), it)| {
+        let seated = self.at(json.outcome.epoch);
+        let proved_mm = seated.zip(json.outcome.signed_reading()).and_then(|(seated, it)| {
             let is_seated = |name| voucher.station_key(name).is_some_and(|it| seated.contains(&it));
             let counted = json.reports.iter().filter(|it| is_seated(&it.station));
             bound_mm(it.reading.level_mm, counted.map(|it| it.level_mm), Quorum::of(seated.len()))

@@ -15,14 +15,14 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use basin_api::wire::{OutcomeJson, PageJson, ReportJson, ReportsJson, Verdict};
 use basin_reading::{
-    GroupKey, NodeKey, Page, Quorum, Reading, SignedReading, SignedVoucher, Voucher, bound_mm,
+    GroupKey, NodeKey, Quorum, Reading, SignedReading, SignedVoucher, Voucher, bound_mm,
 };
 use basin_relay::Verifier;
 use basin_relay::audit::genuine_page;
 use basin_relay::in_order::InOrder;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
-use self::pages::Pages;
+use self::pages::{Listing, Pages, Seats};
 use crate::shared::show;
 use crate::shared::source::read_key;
 use crate::shared::system::say;
@@ -59,7 +59,12 @@ pub fn run(args: Args) -> Result<()> {
     let mut checker = Checker {
         verifier: Verifier::new(key),
         voucher: None,
-        given_pages: args.pages.as_deref().map(read_pages).transpose()?.unwrap_or_default(),
+        given_pages: args
+            .pages
+            .as_deref()
+            .map(|it| read_pages(it, &key))
+            .transpose()?
+            .unwrap_or_default(),
         pages: Pages::default(),
         batch: Vec::new(),
         batch_signatures: 0,
@@ -82,11 +87,11 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn read_pages(file: &Path) -> Result<Pages> {
+fn read_pages(file: &Path, key: &GroupKey) -> Result<Pages> {
     let mut pages = Pages::default();
     let mut take = |claim| {
         if let Claim::Page(json) = claim {
-            pages.add(&json);
+            pages.add_if_genuine(json, key);
         }
     };
     let read = File::open(file).map_err(Into::into).and_then(|it| read_claims(it, &mut take));
@@ -107,7 +112,7 @@ fn read_claims(input: impl Read, take: &mut impl FnMut(Claim)) -> Result<()> {
 }
 
 /// Claims, each with the voucher that came before it, and reports with their epoch's page.
-type Batch = Vec<(Claim, Option<Arc<Voucher>>, Option<Arc<PageJson>>)>;
+type Batch = Vec<(Claim, Option<Arc<Voucher>>, Option<Listing>)>;
 
 #[derive(Default)]
 struct Findings {
@@ -195,7 +200,7 @@ fn check_batch(batch: &Batch, verifier: &Verifier) -> Findings {
                 };
                 Err(anyhow!(misread(signed.reading.level_mm, is_signed).unwrap_or(FORGED.into())))
             }
-            _ => claim.check_the_rest(&verifier.key, voucher.as_deref(), page.as_deref()),
+            _ => claim.check_the_rest(&verifier.key, voucher.as_deref(), page.as_ref()),
         };
         findings.failed += u64::from(finding.is_err());
         findings.lines.extend([&claim.title(), "  ", &finding.unwrap_or_else(show::hearsay), "\n"]);
@@ -245,7 +250,7 @@ impl Claim {
         &self,
         key: &GroupKey,
         voucher: Option<&Voucher>,
-        page: Option<&PageJson>,
+        page: Option<&Listing>,
     ) -> Result<String> {
         match self {
             Self::Outcome(outcome) => {
@@ -255,8 +260,11 @@ impl Claim {
             }
             Self::Reports(json) => {
                 let reading = describe(&json.outcome);
-                let page = page.and_then(|it| genuine_page(it, key));
-                return Ok(format!("{reading}; {}", check_reports(json, voucher, page.as_ref())?));
+                let page = page.and_then(|it| it.seats(key));
+                return Ok(format!(
+                    "{reading}; {}",
+                    check_reports(json, voucher, page.as_deref())?
+                ));
             }
             Self::Page(json) => ensure!(genuine_page(json, key).is_some(), FORGED),
             Self::Voucher(signed) => ensure!(signed.verify(key).is_ok(), FORGED),
@@ -280,7 +288,7 @@ fn describe(genuine: &OutcomeJson) -> String {
 fn check_reports(
     json: &ReportsJson,
     voucher: Option<&Voucher>,
-    page: Option<&Page>,
+    page: Option<&Seats>,
 ) -> Result<String> {
     let OutcomeJson { reach, epoch, bound_mm: claimed_mm, .. } = json.outcome;
     let voucher = voucher.filter(|it| it.reach == reach && it.from_epoch <= epoch);
@@ -313,12 +321,10 @@ fn check_reports(
     if let Some(mm) = claimed_mm.filter(|_| claimed_mm != given_mm) {
         bail!("FALSE: bound_mm is {mm}, but the {count} reports prove {given}");
     }
-    let paged = page.filter(|it| it.reach == reach).map(|it| &it.scorecard.stations);
+    let paged = page.filter(|it| it.reach == reach).map(|it| &it.stations);
     // A server may have given the voucher from before the reach grew, by which fewer lie.
     let paged_mm = paged.and_then(|all| {
-        bound_of(Quorum::of(all.len().max(quorum.stations())), &|key| {
-            all.iter().any(|it| it.key == *key)
-        })
+        bound_of(Quorum::of(all.len().max(quorum.stations())), &|key| all.contains(key))
     });
     Ok(match (paged, paged_mm) {
         _ if paged_mm == given_mm => format!("{count} genuine reports prove {given}"),
