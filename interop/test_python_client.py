@@ -339,3 +339,52 @@ def test_a_bracket_needs_the_witnesses_word_that_the_reach_has_not_grown(
         yield OK + json.dumps(body).encode()
 
     assert type(connect(relay).reported()).__name__ == kind
+
+
+def test_a_later_roster_of_a_recovered_reach_gives_up_no_epoch(
+    connect: Connect, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(basin_client.reach, "DISPUTE_S", 0)
+    relay = saying(
+        stream=[reading(91, 1)],
+        status=[{"caught_up": True}],
+        roster=[{"roster_text": "from_epoch 10\nrecovery 1 0\n"}],
+        voucher=[witnesses.voucher(SECRET, PERIOD_MS, 80, WITNESSES, "recovery 1 0\n")],
+        epochs=[marked(90, "unknown")] * 2 + [[reading(90, 1)]],
+    )
+    refused = b'HTTP/1.0 503 Unavailable\r\n\r\n{"code": "no_page"}'
+    reach = connect(lambda leaf: iter([refused]) if leaf == "latest" else relay(leaf))
+    assert first(1, reach.stream(after=89)) == [90]
+
+
+@pytest.mark.parametrize("step", [None, 3600])
+def test_a_liar_cannot_fail_a_history_by_an_epoch_after_the_closing(
+    connect: Connect, step: int | None
+) -> None:
+    header = "epoch,time_ms,status\n"
+    liar = saying(history=[f"{header}9,{9 * PERIOD_MS},unknown"], voucher=[voucher()])
+    relay = saying(history=[header], pages=[[]], voucher=[voucher("closed_from 5\n")])
+    assert connect(liar, relay).history("1970-01-01", "1970-01-02", step).empty
+
+
+def test_a_liar_that_ignores_the_step_cannot_hold_a_history(
+    connect: Connect, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(basin_client.reach, "UNSIGNED_ROWS_S", 0)
+    header = "epoch,time_ms,status,level_mm,signature\n"
+    row = "{epoch},{time_ms},{status},{level_mm},{signature}\n".format_map
+
+    def liar(_leaf: str) -> Iterator[bytes]:
+        yield OK + header.encode()
+        for epoch in range(1, 10_000):
+            time.sleep(0.01)
+            yield row(reading(epoch, 1)).encode()
+
+    reach = connect(liar, saying(history=[header + row(reading(1, 1))]))
+    frames = (reach.history("1970-01-01", "1970-01-02", 86_400) for _ in count())
+    assert first(1, (next(it.itertuples()) for it in frames)) == [1]
+
+
+def test_a_download_that_the_cache_puts_off_is_tried_again(connect: Connect) -> None:
+    answers = [OK + b"epoch,time_ms,status\n", b"HTTP/1.0 429 Too Many Requests\r\n\r\n"]
+    assert connect(lambda _: iter([answers.pop()])).history("1970-01-01", "1970-01-02").empty

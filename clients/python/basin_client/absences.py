@@ -1,13 +1,23 @@
 """Asking the sources for proof that epochs have no reading."""
 
 import contextlib
+import math
 from collections.abc import Iterable
 from functools import cached_property
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from .asking import Sources, Unavailable
-from .proofs import Voucher, check_missed, check_page, check_start, check_undecided, check_voucher
+from .proofs import (
+    Voucher,
+    check_missed,
+    check_page,
+    check_start,
+    check_undecided,
+    check_voucher,
+    recovery_of,
+    roster_fields,
+)
 from .source import Deadline, Refused, Source
 
 LAST_EPOCH = 2**63 - 1
@@ -25,6 +35,7 @@ class Absences:
     def __init__(self, reach: str, key: Ed25519PublicKey, sources: Sources) -> None:
         self._reach, self._key, self._sources = reach, key, sources
         self.first_epoch = 0
+        self.closed_from = math.inf
         self._missed: set[int] = set()
         self._undecided: set[int] = set()
 
@@ -59,7 +70,15 @@ class Absences:
                     raise
             # It refuses this while it is cut off.
             source.json("roster", deadline)
-            return range(first, voucher.from_epoch + RESUMPTION_EPOCHS)
+            # Later rosters name the recovery too, and leave nothing undecided.
+            date = voucher.from_epoch
+            while date and first < date + RESUMPTION_EPOCHS:
+                before = source.json(f"proofs/roster?epoch={date - 1}", deadline)
+                fields = roster_fields(before.get("roster_text", ""))
+                if recovery_of(fields) != voucher.recovery:
+                    break
+                date = min(date - 1, int(fields["from_epoch"]))
+            return range(first, date + RESUMPTION_EPOCHS)
 
         with contextlib.suppress(Unavailable):
             if len(spans := self._sources.ask(ask)) == len(self._sources):
@@ -73,10 +92,13 @@ class Absences:
         return None
 
     def _voucher_of(self, source: Source, deadline: Deadline) -> Voucher:
-        return check_voucher(self._reach, self._key, source.json("voucher", deadline))
+        voucher = check_voucher(self._reach, self._key, source.json("voucher", deadline))
+        self.closed_from = voucher.closed_from or self.closed_from
+        return voucher
 
     def _is_shown(self, epoch: int) -> bool:
-        return epoch < self.first_epoch or epoch in self._missed or epoch in self._undecided
+        is_outside = not self.first_epoch <= epoch < self.closed_from
+        return is_outside or epoch in self._missed or epoch in self._undecided
 
     def _ask_about(self, epoch: int) -> None:
         def ask(source: Source, deadline: Deadline) -> None:
@@ -88,6 +110,8 @@ class Absences:
                     self.first_epoch = page.epochs.start
             if not self._is_shown(epoch):
                 voucher = self._voucher_of(source, deadline)
+                if self._is_shown(epoch):
+                    return
                 span = f"from={epoch}&to={epoch + PROOFS_AT_ONCE - 1}"
                 for proof in source.json(f"proofs/missed?{span}", deadline)[:PROOFS_AT_ONCE]:
                     self._missed.update(check_missed(voucher, proof))

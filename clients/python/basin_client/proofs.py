@@ -34,10 +34,11 @@ class Voucher(NamedTuple):
     witnesses: list[Ed25519PublicKey]
     # The number of the last recovery, or zero.
     recovery: int
-    # It came with the text of its roster, which gives the next two.
+    # It came with the text of its roster, which gives the next three.
     has_its_roster: bool
     datum: str | None
     scale_from_epoch: int
+    closed_from: int | None
     # These two are in hex: the scope of the reports, and the key of each station by its name.
     charter: str
     stations: dict[str, str]
@@ -58,6 +59,14 @@ def check_page(reach: str, key: Ed25519PublicKey, signed: Json) -> Page:
     return Page(range(first, last + 1), previous == "0" * 64, missed, undecided)
 
 
+def roster_fields(text: str) -> dict[str, str]:
+    return dict(it.partition(" ")[::2] for it in text.split("\n"))
+
+
+def recovery_of(fields: dict[str, str]) -> int:
+    return int(fields.get("recovery", "0").split()[0])
+
+
 def check_voucher(reach: str, key: Ed25519PublicKey, signed: Json) -> Voucher:
     numbers = {it: signed[it] for it in ("generation", "from_epoch", "period_ms", "phase_ms")}
     lines = [f"{name} {it:d}" for name, it in numbers.items()]
@@ -68,15 +77,16 @@ def check_voucher(reach: str, key: Ed25519PublicKey, signed: Json) -> Voucher:
     roster, text = bytes.fromhex(signed["roster"]), signed.get("roster_text", "").encode()
     keys = [bytes.fromhex(it["key"]) for it in signed["witnesses"]]
     has_its_roster = hashlib.sha256(text).digest() == roster
-    annex = dict(it.partition(" ")[::2] for it in text.decode().split("\n") if has_its_roster)
+    annex = roster_fields(text.decode() if has_its_roster else "")
     return Voucher(
         **numbers,
         roster=roster,
         witnesses=list(map(Ed25519PublicKey.from_public_bytes, keys)),
-        recovery=int(annex.get("recovery", "0").split()[0]),
+        recovery=recovery_of(annex),
         has_its_roster=has_its_roster,
         datum=annex.get("datum"),
         scale_from_epoch=int(annex.get("scale", 0)),
+        closed_from=int(annex["closed_from"]) if "closed_from" in annex else None,
         charter=signed["charter"],
         stations={it["name"]: it["key"] for it in signed["stations"]},
     )

@@ -26,7 +26,7 @@ OUTCOME_BYTES = 200
 RETRY_S = 1.0
 # An undecided epoch may have a reading all the same. A source gets this long to give it.
 DISPUTE_S = 20.0
-# Anybody can make up rows without a signature. Together they earn a source this much time at most.
+# Rows without a signature, and rows that were not asked for, earn a source this much time at most.
 UNSIGNED_ROWS_S = 20.0
 
 log = logging.getLogger(__package__)
@@ -102,10 +102,12 @@ class Reach:
         datums = Datums(self._vouchers)
 
         span_ms = range(round(first.timestamp() * 1000), round(last.timestamp() * 1000) + 1)
+        step_ms = step * 1000 if step else 1
 
         def gather(source: Source, deadline: Deadline) -> dict[int, int]:
             """Returns the time of each epoch that the source does not know."""
             unknown, before, spare_bytes = {}, -1, UNSIGNED_ROWS_S * LEAST_BYTES_PER_S
+            last_step = -1
             for row in source.history(query, deadline):
                 if (epoch := int(row["epoch"])) <= before:
                     raise ValueError("its rows are out of order")
@@ -116,8 +118,11 @@ class Reach:
                     unknown[epoch] = int(row["time_ms"])
                 if status is Status.SIGNED:
                     datums.note(epoch, row)
-                is_genuine = epoch in held and held[epoch].time_ms in span_ms
-                if is_genuine or (spare_bytes := spare_bytes - OUTCOME_BYTES) > 0:
+                is_asked_for = epoch in held and held[epoch].time_ms in span_ms
+                if is_asked_for:
+                    its_step = held[epoch].time_ms // step_ms
+                    is_asked_for, last_step = its_step > last_step, its_step
+                if is_asked_for or (spare_bytes := spare_bytes - OUTCOME_BYTES) > 0:
                     deadline.allow_for(OUTCOME_BYTES)
             return unknown
 
@@ -132,7 +137,7 @@ class Reach:
         self._ask_again(datums, datums.doubted(frame, len(unknowns)), query)
         frame = datums.named(frame)
         # The newest outcomes may just be on their way.
-        due_ms, step_ms = (time.time() - DISPUTE_S) * 1000, step * 1000 if step else 1
+        due_ms = (time.time() - DISPUTE_S) * 1000
         due_ms = max(due_ms, readings[-1].time_ms if readings else 0)
         firsts = {it.time_ms // step_ms: it.epoch for it in readings[::-1] if it.time_ms in span_ms}
         absences = self._absences()
@@ -146,7 +151,7 @@ class Reach:
             for epoch, claimed_ms in sorted({row for it in unknowns for row in it.items()}):
                 its_step = (absences.tick_ms(epoch) or claimed_ms) // step_ms
                 epoch, end = max(epoch, reached), LAST_EPOCH if step else epoch + 1
-                while epoch < end:
+                while epoch < min(end, absences.closed_from):
                     ms = absences.tick_ms(epoch) or claimed_ms
                     if epoch in held or ms // step_ms != its_step or not matters(epoch, ms):
                         break

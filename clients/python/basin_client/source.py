@@ -4,9 +4,11 @@ import contextlib
 import csv
 import io
 import json
+import math
 import time
 from collections.abc import Iterator
 from contextvars import ContextVar
+from http import HTTPStatus
 from http.client import HTTPConnection, HTTPResponse
 from typing import Any
 from urllib.error import HTTPError
@@ -26,6 +28,8 @@ from .reading import Outcome
 MAX_LINE_BYTES = 512 * 1024
 # A long answer gets more time, if it comes at this pace at least.
 LEAST_BYTES_PER_S = 8000
+# The cache lets an address begin one download in this time, and refuses the others.
+TURN_S = 1.0
 
 
 class Refused(OSError):
@@ -137,13 +141,22 @@ class Source:
             raise ValueError("its answer is not a history")
         return rows
 
-    def _lines(self, leaf: str, deadline: Deadline, expected_bytes: int = 0) -> Iterator[str]:
+    def _open(self, leaf: str, deadline: Deadline) -> HTTPResponse:
         _deadline.set(deadline)
-        try:
-            answer = self._opener.open(f"{self._url}/{leaf}", timeout=self._timeout_s)
-        except HTTPError as refusal:
-            raise Refused(refusal.code, refusal.read(300)) from None
-        with answer:
+        while True:
+            try:
+                answer: HTTPResponse
+                answer = self._opener.open(f"{self._url}/{leaf}", timeout=self._timeout_s)
+                return answer
+            except HTTPError as refusal:
+                with refusal:
+                    has_time = time.monotonic() + TURN_S < deadline.at_s < math.inf
+                    if not (refusal.code == HTTPStatus.TOO_MANY_REQUESTS and has_time):
+                        raise Refused(refusal.code, refusal.read(300)) from None
+            time.sleep(TURN_S)
+
+    def _lines(self, leaf: str, deadline: Deadline, expected_bytes: int = 0) -> Iterator[str]:
+        with self._open(leaf, deadline) as answer:
             # Unlike readline, read1 raises an error if an answer in chunks is cut short.
             rest = b""
             while chunk := answer.read1(MAX_LINE_BYTES):
