@@ -24,7 +24,34 @@ fn zero_mm(datum: Option<&Datum>) -> i32 {
     datum.map_or(0, |it| it.to_string().parse().unwrap())
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Wish {
+    Swap,
+    Resize,
+    Shrink,
+    Datum,
+    Refit,
+    Vacate,
+    Tolerance,
+    Witness,
+    Close,
+    Rebuild,
+}
+
+/// A scene draws from one of these. Most hazards take two or three rare things at once, which an even
+/// draw from all would seldom bring together.
+const THEMES: [&[Wish]; 4] = {
+    use Wish::*;
+    [
+        &[Swap, Resize, Shrink, Datum, Refit, Vacate, Tolerance, Witness, Close, Rebuild],
+        &[Datum, Datum, Refit, Refit, Resize, Vacate],
+        &[Shrink, Shrink, Shrink, Resize, Rebuild],
+        &[Close, Close, Swap, Datum],
+    ]
+};
+
 struct Scene {
+    theme: &'static [Wish],
     world: World,
     dice: ChaCha8Rng,
     /// The stations that are lost for good.
@@ -67,38 +94,39 @@ impl Scene {
         let mut keys = Vec::from_iter(seated.map(|it| it.key));
         keys.shuffle(&mut self.dice);
         let tables = |keys: &[_], zero_mm| keys.iter().map(|it| (*it, table(zero_mm))).collect();
-        vec![match self.dice.gen_range(0..20) {
-            0..2 => {
+        vec![match *self.theme.choose(&mut self.dice).unwrap() {
+            Wish::Swap => {
                 let (incoming, gauge) = self.newcomer(roster);
                 let (outgoing, bequest) = (keys[0], Default::default());
                 Change::SwapCalibrated { outgoing, incoming, gauge: gauge.into(), bequest }
             }
-            2..7 => {
-                let (added, size) = (self.dice.gen_range(0..3) * 2, roster.stations.len());
-                let dropped =
-                    self.dice.gen_range(0..=(size + added - MIN_STATIONS).min(keys.len()));
+            wish @ (Wish::Resize | Wish::Shrink) => {
+                let (is_deep, size) = (wish == Wish::Shrink, roster.stations.len());
+                let added = if is_deep { 0 } else { self.dice.gen_range(0..3) * 2 };
+                let most = (size + added - MIN_STATIONS).min(keys.len());
+                let dropped = if is_deep { most } else { self.dice.gen_range(0..=most) };
                 let joining = (0..added).map(|_| self.newcomer(roster)).collect();
                 let leaving = keys[..dropped].iter().copied().collect();
                 Change::Resize(Resize { leaving, joining, stations: size + added - dropped }.into())
             }
-            7..11 => {
+            Wish::Datum => {
                 let datum = (100_000 * self.dice.gen_range(1..4)).to_string().try_into().ok();
                 let tables = tables(&keys[self.dice.gen_range(0..2)..], zero_mm(datum.as_ref()));
                 Calibration { datum, tables, ..Calibration::default() }.into()
             }
-            11..14 => {
+            Wish::Refit => {
                 let zero_mm =
                     zero_mm(roster.annex.datum.as_ref()) + self.dice.gen_range(1..=REFIT_MM);
                 Calibration { tables: tables(&keys, zero_mm), ..Calibration::default() }.into()
             }
-            14 => Change::Vacate(keys[0]),
-            15 => Change::ToleranceMm(Some(self.dice.gen_range(300..800))),
-            16 => {
+            Wish::Vacate => Change::Vacate(keys[0]),
+            Wish::Tolerance => Change::ToleranceMm(Some(self.dice.gen_range(300..800))),
+            Wish::Witness => {
                 let leaver = roster.witnesses.choose(&mut self.dice).unwrap().key;
                 return vec![add_witness(&mut self.world), Change::RemoveWitness(leaver)];
             }
-            17 => Change::Close,
-            _ => match self.empty_seats().choose(&mut self.dice) {
+            Wish::Close => Change::Close,
+            Wish::Rebuild => match self.empty_seats().choose(&mut self.dice) {
                 Some(lost) => self.rebuild(roster, *lost),
                 None => return Vec::new(),
             },
@@ -159,7 +187,7 @@ impl Scene {
     }
 
     fn send(&mut self, steps: Vec<Step>) {
-        let (is_locked, loses_power) = (self.dice.gen_ratio(1, 3), self.dice.gen_ratio(1, 3));
+        let (is_locked, loses_power) = (self.dice.gen_ratio(1, 2), self.dice.gen_ratio(1, 3));
         if is_locked {
             lose_the_precommits_of_enactments(&mut self.world);
         }
@@ -179,15 +207,22 @@ impl Scene {
 
     /// A leaver that dies between a resize and its sharing takes a share that cannot be rebuilt. So stations
     /// are lost only while no order is under way.
-    fn lose_stations(&mut self) {
+    fn lose_stations(&mut self, plan: &[Step]) {
         let is_shared = |world: &World| {
             let since = world.sharings().first().unwrap().generation + 1;
             !world.rosters.since(since).iter().any(|it| it.is_a_resize())
         };
         if self.cancel() && self.world.run_until(MINUTE_MS, is_shared) {
-            let seated = self.world.seated();
-            let count = self.dice.gen_range(1..=seated.len().div_ceil(2));
-            self.lost.extend(seated.choose_multiple(&mut self.dice, count));
+            let mut seated = self.world.seated();
+            seated.shuffle(&mut self.dice);
+            if self.dice.gen_ratio(1, 2) {
+                let leavers =
+                    Vec::from_iter(plan.iter().flat_map(|it| it.change.leaving_stations()));
+                seated.sort_by_key(|id| !leavers.contains(&&self.world.node(*id).member.key));
+            }
+            let half = seated.len().div_ceil(2);
+            let count = *[1, half - 1, half, half].choose(&mut self.dice).unwrap();
+            self.lost.extend(&seated[..count]);
             self.lost.iter().for_each(|id| self.world.crash(*id));
         }
     }
@@ -250,15 +285,16 @@ fn play(seed: u64) {
     let mut dice = ChaCha8Rng::seed_from_u64(seed);
     let mut world = World::signing(Plan::of(dice.gen_range(4..=7), 5).seed(seed));
     world.seated().into_iter().for_each(|id| world.set_gauge(id, |_| Some(STAGE_MM)));
-    world.run_epochs(*[4, 4, Page::EPOCHS - 8].choose(&mut dice).unwrap());
-    let mut scene = Scene { world, dice, lost: BTreeSet::new(), cancelled: Vec::new() };
+    let theme = THEMES[seed as usize % THEMES.len()];
+    world.run_epochs(if theme.contains(&Wish::Close) { Page::EPOCHS - 8 } else { 4 });
+    let mut scene = Scene { theme, world, dice, lost: BTreeSet::new(), cancelled: Vec::new() };
     for _ in 0..2 {
         if scene.is_closing() {
             break;
         }
         let plans = [scene.draw_plan(), scene.draw_plan()];
-        if scene.dice.gen_ratio(1, 3) {
-            scene.lose_stations();
+        if scene.dice.gen_ratio(if theme[0] == Wish::Shrink { 3 } else { 1 }, 4) {
+            scene.lose_stations(&plans[0]);
         }
         plans.into_iter().for_each(|it| scene.send(it));
     }
