@@ -133,8 +133,7 @@ class ClosedEarly(Exception):
     """The reach signs nothing more, though its closing's date has not come."""
 
 
-@pytest.mark.xfail(strict=True, raises=CrestLost, reason="it takes its record for the future's")
-def test_known_issue_a_station_that_starts_on_a_slow_clock_keeps_its_record(river: River) -> None:
+def test_a_station_that_starts_on_a_slow_clock_keeps_its_record(river: River) -> None:
     # The stations lose power, and get it back before their links.
     river.kill(STATIONS)
     began_s = time.time()
@@ -158,8 +157,7 @@ def test_known_issue_a_station_that_starts_on_a_slow_clock_keeps_its_record(rive
         raise CrestLost
 
 
-@pytest.mark.xfail(strict=True, raises=CrestLost, reason="a new level takes each entry's place")
-def test_known_issue_a_slow_clock_that_passes_over_a_record_leaves_it_whole(river: River) -> None:
+def test_a_slow_clock_that_passes_over_a_record_leaves_it_whole(river: River) -> None:
     with river.without_witnesses():
         river.let_pass(8)
         river.pass_a_crest()
@@ -181,8 +179,7 @@ def test_known_issue_a_slow_clock_that_passes_over_a_record_leaves_it_whole(rive
         raise CrestLost
 
 
-@pytest.mark.xfail(strict=True, raises=Backdated, reason="an old outcome bears a slow clock out")
-def test_known_issue_stations_on_slow_clocks_report_no_new_level_for_the_past(river: River) -> None:
+def test_stations_on_slow_clocks_report_no_new_level_for_the_past(river: River) -> None:
     river.kill(STATIONS)
     began_s = time.time()
     river.let_pass(40)
@@ -201,8 +198,7 @@ def test_known_issue_stations_on_slow_clocks_report_no_new_level_for_the_past(ri
         raise Backdated
 
 
-@pytest.mark.xfail(strict=True, raises=CrestLost, reason="they answer for reports that they drop")
-def test_known_issue_witnesses_whose_clocks_jump_ahead_drop_no_record(river: River) -> None:
+def test_witnesses_whose_clocks_jump_ahead_drop_no_record(river: River) -> None:
     river.restart_on_the_clock(WITNESSES)
     river.await_a_new_reading()
     river.clock.set(61 * DAY_S)

@@ -8,6 +8,8 @@ That breaks P123, P73 and P13. With a jump of 59 days the relay gets every crest
 
 **Cause.** `on_late_reports` in `crates/protocol/src/node/late_reports.rs` drops what is over 60 days old by the witness's own wall clock, and answers all the same. It does not look at the jump that the witness has noticed.
 
-**Fix.** Open. Count the age from the time that the stations have borne out, or give no answer while the clock has jumped.
+**Fix.** The age counts from the witness's newest outcome.
 
-**Test.** `test_known_issue_witnesses_whose_clocks_jump_ahead_drop_no_record` in `interop/test_records_and_clocks.py`.
+**Test.** `test_witnesses_whose_clocks_jump_ahead_drop_no_record` in `interop/test_records_and_clocks.py`. The simulator's test is `witnesses_whose_clocks_are_far_ahead_lose_no_crest`.
+
+**Cost.** A witness without outcomes takes reports of any epoch since the founding, at the same bounded rate.
