@@ -10,7 +10,8 @@ A witness must still notice a clock that really has been set back, or fast witne
 | Have the position say how far the clock has been set back | It misses a witness whose own clock runs fast, and adds bytes to every epoch |
 | **Ask, and add the whole round trip to the answer** | The answer is made after the question, so it bounds the station's clock from above on any network |
 
-Only the last was built. The best time is kept less a tenth of a period, so it counts only while a position is later than that, and the witness then asks. On a healthy link nothing changes, and nothing is sent.
+Only the last was built. The best time is kept less half a period, so it counts only while the last two positions are later than that, and the witness then asks. On a healthy link nothing changes, and nothing is sent but one question after a witness's restart.
+We first asked after any position that was a tenth of a period late. A busy witness reads all positions late, and on a fiftieth of a processor 7 epochs of 12 were then late, where the test allows 3.
 T3 and the witnesses' own clocks still go by the last two positions: a time that is too late there would let a report be early.
 
 **What is left.** A witness that reboots while the queue lasts has no earlier time. If three do and the stations then go dark, epochs are `unknown` until the stations are back, as after any reboot in the dark.

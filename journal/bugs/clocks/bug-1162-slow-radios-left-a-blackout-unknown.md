@@ -10,4 +10,4 @@
 
 **Tests.** `t2_stations_whose_last_positions_have_waited_in_a_queue_leave_no_epoch_unknown`, and `t2_nor_do_they_if_the_witnesses_have_had_only_such_positions_since_a_restart`.
 
-**Cost.** A question and an answer for each position that comes a tenth of a period later than the quickest did. Stations now answer `IsIt`, which is part of wire format 13.
+**Cost.** A question and an answer in each epoch while a station's positions come half a period later than its quickest did. Stations now answer `IsIt`, which is part of wire format 13.

@@ -37,8 +37,9 @@ impl Statement for Vouched {
 /// The time that a peer gave, and this node's monotonic time when that came.
 type Claim = Now;
 
-/// A claim may be behind the best by one part in so many of a period, before the witness asks.
-const SLACK_PARTS: u64 = 10;
+/// A claim may be behind the best by one part in so many of a period, before the witness asks. A busy
+/// witness reads all positions late, and must not add to its load by asking.
+const SLACK_PARTS: u64 = 2;
 /// T3: a station's clock is *slow* if it is more than so many periods behind a witness's.
 const MAX_LAG_PERIODS: u64 = 2;
 
@@ -143,18 +144,17 @@ impl Clocks {
             peer.clock = Some(Claim { unix_ms, ..now });
             // The first claim after a start may have waited too.
             let slack_ms = self.period_ms / SLACK_PARTS;
-            let saved_ms = || self.remembered.time_ms(now).saturating_sub(slack_ms);
+            let saved_ms = || self.remembered.time_ms(now);
             let best_ms = peer.best.map_or_else(saved_ms, |it| carried(it, now));
             peer.best =
                 Some(Claim { unix_ms: best_ms.max(unix_ms.saturating_sub(slack_ms)), ..now });
         }
     }
 
-    /// T2: whether to ask this station now what its clock shows, because its last claim is behind its best.
+    /// T2: whether to ask this station now what its clock shows, because its last claims are behind its best.
     pub fn must_check(&mut self, now: Now, station: &NodeKey) -> bool {
         let Some(peer) = self.peers.get_mut(station) else { return false };
-        let [last_ms, best_ms] = [peer.clock, peer.best].map(|it| Some(carried(it?, now)));
-        let is_due = last_ms < best_ms
+        let is_due = peer.shown_ms(now) < peer.reached_ms(now)
             && peer.asked_ms.is_none_or(|ms| ms + self.period_ms / 2 <= now.monotonic_ms);
         if is_due {
             peer.asked_ms = Some(now.monotonic_ms);
