@@ -69,14 +69,17 @@ fn o16_clocks_that_jump_or_start_days_ahead_do_not_end_a_closing_reach_early() {
         let mut world = World::signing(Plan::of(4, 5));
         let end = close(&mut world);
         world.run_epochs(2);
+        let slot = world.sharings().last().unwrap().id.slot;
+        let has_its_share = |world: &World, id| world.node(id).disk.has_share(slot);
         for offset_ms in [2 * 24 * 60 * MINUTE_MS as i64, 0] {
             for id in 0..3 {
                 world.set_clock(id, offset_ms);
                 restarts.then(|| world.restart(id));
             }
             world.run_epochs(4);
+            assert!((0..4).all(|id| has_its_share(&world, id)), "{restarts}");
         }
-        assert!(world.epoch() < end && (0..4).all(|id| holds_a_secret(&world, id)));
+        assert!(world.epoch() < end);
         run_to(&mut world, end + 30);
         assert!(world.node(4).disk.pages.contains_key(&(end - Page::EPOCHS)), "{restarts}");
     }

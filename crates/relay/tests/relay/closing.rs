@@ -92,7 +92,10 @@ async fn a_relay_renews_its_proof_of_the_key_when_the_witnesses_change() {
     assert!(!is_good(&relay.archive.keyed().unwrap().proof, &rig));
     rig.witnesses[0].learn(&rig.rosters);
     relay.until_generation(2).await;
+    // The new proof comes on no new stream.
     rig.start(1..2);
+    rig.witnesses[1].fall_silent();
+    rig.witnesses[0].archive.publish_key(rig.witnesses[1].archive.keyed().unwrap());
     eventually("a new proof", async || is_good(&relay.archive.keyed().unwrap().proof, &rig)).await;
 }
 
