@@ -22,7 +22,9 @@ def test_readings_and_pages_come_back_from_a_relay_to_nodes_that_were_all_emptie
         span = f"from={page['first_epoch']}&to={page['last_epoch']}"
 
         def levels(server: str) -> list:
-            return [(it["status"], it.get("level_mm")) for it in ask(basin, server, f"epochs?{span}")]
+            return [
+                (it["status"], it.get("level_mm")) for it in ask(basin, server, f"epochs?{span}")
+            ]
 
         before = levels("relay1")
         nodes = [it for it in basin.cluster.processes if it != "relay1"]
