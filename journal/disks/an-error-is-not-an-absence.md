@@ -41,4 +41,5 @@ Two smaller gates end the cases that need no liar:
 
 A lying witness can still have a reading served on the old datum by a server that has missed the roster, until an honest peer is heard. Only a datum in the signed text would end that at no cost, and users' programs check that text.
 
-An archive of format 10 has no such file, and must not look as if it had lost one. So an archive is marked at its first start under format 11, and an unmarked one is trusted if its key is still pinned.
+An archive of format 10 has no such file, and must not look as if it had lost one. So an archive is marked once it has had the file, and an unmarked one is trusted if its key is still pinned.
+The first version wrote the mark before the file. The test that cuts the power at each sync of an upgrade showed that a node then withheld its whole history.

@@ -18,7 +18,8 @@ use crate::durable::{self, PUBLIC_MODE};
 use crate::store::files::at;
 use crate::{Archive, StoreError, lock, saved};
 
-/// Marks an archive that has been opened by a release which keeps that file.
+/// Marks an archive that has had that file, or is known to lack rosters. It comes second, or a power cut during
+/// the upgrade would pass for a loss.
 const MARKER: &str = "format-11";
 
 pub enum KeptRosters {
@@ -71,14 +72,20 @@ impl Archive {
         write().map_err(at(&path))
     }
 
-    /// For its owner, before anything is served.
-    pub fn kept_rosters(&self) -> Result<KeptRosters, StoreError> {
-        let (marker, found) = (self.dir().join(MARKER), self.read_rosters()?);
-        let is_marked = saved::exists(&marker)?;
-        // A full disk must not stop the start, since a station then deletes old history.
-        if !is_marked && let Err(error) = durable::create(&marker, b"", PUBLIC_MODE) {
+    /// A full disk must not stop the start, since a station then deletes old history.
+    fn mark(&self) {
+        let marker = self.dir().join(MARKER);
+        if saved::exists(&marker).is_ok_and(|it| !it)
+            && let Err(error) = durable::create(&marker, b"", PUBLIC_MODE)
+        {
             tracing::warn!(%error, "cannot write {}", marker.display());
         }
+    }
+
+    /// For its owner, before anything is served.
+    pub fn kept_rosters(&self) -> Result<KeptRosters, StoreError> {
+        let (is_marked, found) = (saved::exists(&self.dir().join(MARKER))?, self.read_rosters()?);
+        found.iter().for_each(|_| self.mark());
         lock(&self.keeping().saved).clone_from(&found);
         Ok(match found {
             Some(amendments) => KeptRosters::Found(amendments),
@@ -96,7 +103,10 @@ impl Archive {
             amendments.as_ref().filter(|_| amendments != *saved && !self.lacks_rosters())
         {
             match self.write_rosters(all) {
-                Ok(()) => *saved = amendments,
+                Ok(()) => {
+                    *saved = amendments;
+                    self.mark();
+                }
                 Err(error) => {
                     tracing::warn!(%error, "the rosters are not saved beside the history")
                 }
@@ -117,6 +127,7 @@ impl Archive {
         if self.store().newest_signed().is_some() {
             tracing::warn!(reach = %self.reach(), "the history has lost its rosters, and is served once peers have answered");
             self.keeping().is_in_doubt.store(true, SeqCst);
+            self.mark();
         }
     }
 
