@@ -190,8 +190,10 @@ pub(super) fn objection(view: &ReachView, names: &[String], keep: Option<u8>) ->
         return Some("no witness is known to be up".into());
     }
     // Whoever is heard by nobody gives the reach nothing to lose.
-    let takes_a_station =
-        view.stations.iter().any(|it| names.contains(&it.name) && it.state != State::Offline);
+    let taken = view.stations.iter().filter(|it| names.contains(&it.name));
+    let takes = |is: fn(State) -> bool| taken.clone().any(|it| is(it.state));
+    let takes_a_station = takes(|it| it != State::Offline);
+    let takes_a_level = takes(|it| !matches!(it, State::Offline | State::NoGauge));
     let takes_a_witness =
         view.witnesses.iter().any(|it| names.contains(&it.name) && !it.is_unheard);
     let stations = view.stations.iter().filter(|it| !names.contains(&it.name));
@@ -201,11 +203,18 @@ pub(super) fn objection(view: &ReachView, names: &[String], keep: Option<u8>) ->
     let margin_of = |stations: usize| stations as i64 - view.stations_needed as i64;
     // A reach that is safe only with all its stations must still be able to restart one.
     let most = margin_of(view.stations.len() - 1);
-    let (margin, keep) =
-        (margin_of(stations), keep.map_or(most.clamp(0, view.safe_margin), i64::from));
     let takes_a_newcomer = names.iter().any(|name| !view.seats(name));
-    let spread = view.spread.as_ref().filter(|it| takes_a_station && it.nears_tolerance());
+    // The margin does not count a station that is out, and a restart may be its cure. So the others
+    // need only be enough to sign.
+    let takes_only_the_faulty =
+        !takes(|it| it == State::Ok) && !takes_a_witness && !takes_a_newcomer;
+    let usual = if takes_only_the_faulty { 0 } else { most.clamp(0, view.safe_margin) };
+    let (margin, keep) = (margin_of(stations), keep.map_or(usual, i64::from));
+    let spread = view.spread.as_ref().filter(|it| takes_a_level && it.nears_tolerance());
     if !takes_a_station && !takes_a_witness && !takes_a_newcomer {
+        None
+    } else if !view.signing && !view.changing && takes_only_the_faulty && !takes_a_level {
+        // The reach has no reading to lose, and its brackets lose no level.
         None
     } else if !view.signing {
         Some("it is not signing: see `basin fleet`".into())

@@ -280,6 +280,25 @@ fn a_restart_is_allowed_only_while_it_costs_no_epoch() {
 }
 
 #[test]
+fn a_station_that_is_out_may_restart_while_the_others_are_enough_to_sign() {
+    let beside_faulty = |out: usize, cause, signed| {
+        let mut report = HealthReport { signed, ..report(out) };
+        report.stations[..out].iter_mut().for_each(|it| it.cause = cause);
+        agreed(report)
+    };
+    let signed = report(0).signed;
+    for cause in [Cause::GaugeFault, Cause::BadShare, Cause::LostShare, Cause::Unsteady] {
+        for out in 12..=14 {
+            let view = beside_faulty(out, cause, signed);
+            assert!(may_restart(&view, "s21") && !may_restart(&view, "s50"), "{out} {cause:?}");
+            assert!(!may_restart(&view, "s11"));
+        }
+        assert!(!may_restart(&beside_faulty(15, cause, signed), "s21"));
+        assert_eq!(may_restart(&beside_faulty(15, cause, None), "s21"), cause == Cause::GaugeFault);
+    }
+}
+
+#[test]
 fn no_two_members_share_a_turn_to_restart() {
     let roster = rosters().charter().shared();
     let turns = roster.members().map(|it| restart::next_turn(&roster, &it.name, EPOCH));
