@@ -81,10 +81,6 @@ def test_a_join_that_was_interrupted_still_checks_the_byte_order(tmp_path):
     assert again.returncode != 0 and "3076 mm, but 1036 mm" in again.stderr
 
 
-class Revived(Exception):
-    """Orders of the lost machine were carried out after later orders."""
-
-
 def are_lost_orders_enacted(tmp_path: Path, monkeypatch, backup_option: str) -> bool:
     (tmp_path / "passphrase").write_text("a passphrase for the backup\n")
     monkeypatch.setenv("BASIN_PASSPHRASE_FILE", str(tmp_path / "passphrase"))
@@ -111,10 +107,8 @@ def test_the_first_orders_of_a_restored_authority_void_unsent_ones(tmp_path, mon
     assert not are_lost_orders_enacted(tmp_path, monkeypatch, "--dir=desk")
 
 
-@pytest.mark.xfail(strict=True, raises=Revived, reason="only the backup's reaches skip numbers")
-def test_known_issue_unsent_orders_are_voided_in_a_reach_that_a_backup_lacks(tmp_path, monkeypatch):
-    if are_lost_orders_enacted(tmp_path, monkeypatch, "--key-only"):
-        raise Revived
+def test_unsent_orders_are_voided_in_a_reach_that_a_backup_lacks(tmp_path, monkeypatch):
+    assert not are_lost_orders_enacted(tmp_path, monkeypatch, "--key-only")
 
 
 def test_a_reach_is_recovered_beside_one_that_awaits_its_founding(tmp_path):
@@ -132,10 +126,6 @@ def test_a_reach_is_recovered_beside_one_that_awaits_its_founding(tmp_path):
     assert "r02 is left out" in collected.stderr and "r01 is left out" not in collected.stderr
 
 
-class Unhealthy(Exception):
-    """The witness fails for a reach in which it has no seat."""
-
-
 def replace_w1_in_r01_alone(basin: Joined, *options: str) -> None:
     """Returns once w6 has all that it is a witness of."""
     basin.charter("r02", [*WITNESSES, "relay1"])
@@ -148,21 +138,14 @@ def replace_w1_in_r01_alone(basin: Joined, *options: str) -> None:
     wait_for("ten readings", lambda: basin.latest(server="w6")["epoch"] > epoch + 10)
 
 
-@pytest.mark.xfail(strict=True, raises=Unhealthy, reason="it awaits every reach of the desk")
-def test_known_issue_a_new_witness_of_one_reach_among_two_is_healthy(tmp_path):
+def test_a_new_witness_of_one_reach_among_two_is_healthy(tmp_path):
     with commissioned(tmp_path) as basin:
         replace_w1_in_r01_alone(basin)
-        if status_of(basin.url("/healthz", "w6")) != 200:
-            raise Unhealthy
+        assert status_of(basin.url("/healthz", "w6")) == 200
         basin.run("backup", "witness", basin.config("w6"), "-o", "backup")
 
 
-class Stranded(Exception):
-    """The founders ask only the witnesses of the other reach for their charter."""
-
-
-@pytest.mark.xfail(strict=True, raises=Stranded, reason="they never hear of its witnesses")
-def test_known_issue_a_reach_is_founded_on_witnesses_of_its_own(tmp_path):
+def test_a_reach_is_founded_on_witnesses_of_its_own(tmp_path):
     with commissioned(tmp_path) as basin:
         own = ["w6", "w7", "w8", "w9", "w10"]
         basin.admit(*own)
@@ -175,6 +158,5 @@ def test_known_issue_a_reach_is_founded_on_witnesses_of_its_own(tmp_path):
             return all(it.exists() for it in charters)
 
         wait_for("40 s", lambda: have_it() or basin.latest()["epoch"] > epoch + 40)
-        if not have_it():
-            raise Stranded((basin.home("r02-s01") / "log").read_text())
+        assert have_it(), (basin.home("r02-s01") / "log").read_text()
         wait_for("a reading of r02", lambda: basin.latest("r02"))

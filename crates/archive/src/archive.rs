@@ -43,6 +43,8 @@ pub struct Status {
     pub good_until: Option<Instant>,
     /// It is a station or witness that the roster in force does not list.
     pub is_outside: bool,
+    /// It is a witness that no known roster lists.
+    pub was_never_seated: bool,
     /// So it has no work at all, as a station that has left.
     pub is_off_duty: bool,
     /// It is a removed witness, whose identity the reach will never need again.
@@ -449,7 +451,7 @@ impl Archive {
         lock(&self.0.rosters).last_run(passes)
     }
 
-    pub(crate) fn has_listed_witness(&self, key: &NodeKey) -> bool {
+    pub fn has_listed_witness(&self, key: &NodeKey) -> bool {
         lock(&self.0.rosters).has_listed_witness(key)
     }
 

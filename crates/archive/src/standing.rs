@@ -49,6 +49,7 @@ pub(crate) struct Standing {
     started_at: OnceLock<Duration>,
     faults: Mutex<BTreeMap<&'static str, Warning>>,
     alerts_good_until: Mutex<Option<Instant>>,
+    has_stages: AtomicBool,
     process_fault: Mutex<Option<Warning>>,
     unopened: Mutex<Vec<Option<ReachId>>>,
     unavailable: Mutex<Vec<ReachJson>>,
@@ -191,6 +192,15 @@ impl Archive {
     /// Whether another server may well know of newer readings or alerts.
     pub fn is_behind(&self) -> bool {
         self.is_failing() || self.alerts_lag_by(Duration::ZERO)
+    }
+
+    pub fn set_has_stages(&self, has_stages: bool) {
+        self.standing().has_stages.store(has_stages, Relaxed);
+    }
+
+    /// Whether this server is set up to warn of the reach's floods.
+    pub fn has_stages(&self) -> bool {
+        self.standing().has_stages.load(Relaxed)
     }
 
     /// Whether residents cannot rely on it for the present. It may still lack history.

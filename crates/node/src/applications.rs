@@ -55,6 +55,12 @@ impl Application {
         identity.with_extension("token")
     }
 
+    /// Where it leaves the charters of the reaches that the witness does not serve. A founder knows
+    /// only the witnesses of the enrolment with which it joined, and those may not be its own.
+    pub fn other_charters_dir(identity: &std::path::Path) -> PathBuf {
+        identity.with_extension("other-charters")
+    }
+
     /// Its size counts as the list shows it, which may be longer than it was sent.
     fn is_well_formed(&self) -> bool {
         let is_short = serde_json::to_vec(self).is_ok_and(|it| it.len() <= MAX_APPLICATION_BYTES);
@@ -71,6 +77,7 @@ struct List {
     /// The one that was renewed longest ago comes first.
     entries: VecDeque<Entry>,
     token: Option<String>,
+    other_charters: BTreeMap<ReachId, Arc<CharterFile>>,
 }
 
 struct Entry {
@@ -117,7 +124,18 @@ impl Applications {
         }
     }
 
-    pub fn routes(&self, charters: BTreeMap<ReachId, Arc<CharterFile>>) -> Router {
+    pub fn read_other_charters(&self, identity: &std::path::Path) {
+        let warn = |why: String| tracing::warn!("founders may not get their charter here: {why}");
+        let files = basin_archive::saved::list(&Application::other_charters_dir(identity));
+        let Ok(files) = files.map_err(|it| warn(it.to_string())) else { return };
+        let read = |file: &PathBuf| CharterFile::read(file).map_err(|it| warn(format!("{it:#}")));
+        let charters = files.iter().flat_map(read).map(|it| (it.reach, Arc::new(it))).collect();
+        self.lock().other_charters = charters;
+    }
+
+    pub fn routes(&self, served: BTreeMap<ReachId, Arc<CharterFile>>) -> Router {
+        let mut charters = self.lock().other_charters.clone();
+        charters.extend(served);
         let charters = Arc::new(charters);
         let charter = async move |Path(reach): Path<String>| {
             let charter = reach.parse().ok().and_then(|it| charters.get(&it));

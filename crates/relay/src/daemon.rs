@@ -92,8 +92,12 @@ impl Relay {
         Ok(Self { receipts_key: crate::receipts::own_key(&config.pin_dir), ..relay })
     }
 
-    /// Opens the reaches of this configuration that are new, and reads the residents' file.
-    fn take_in(&mut self, Config { charters, residents, .. }: &Config) -> Result<(), RelayError> {
+    /// Opens the reaches of this configuration that are new, and takes its peers and the residents' file.
+    fn take_in(
+        &mut self,
+        Config { charters, residents, peers, .. }: &Config,
+    ) -> Result<(), RelayError> {
+        self.config.peers.clone_from(peers);
         let opened = self.opener.open_new(charters);
         self.reaches.extend(opened.map_err(|error| RelayError::Charter(error.to_string()))?);
         let load = |path| basin_residents::Config::load(path, &self.opener.intended());
@@ -115,7 +119,7 @@ impl Relay {
     }
 
     /// Writes the pid file, and serves on a runtime of its own until SIGTERM or SIGINT. On SIGHUP it
-    /// takes new reaches, and the residents' settings, from the configuration at this path.
+    /// takes new reaches, its peers and the residents' settings, from the configuration at this path.
     pub fn run(self, config_path: &Path) -> Result<(), RelayError> {
         let mut builder = basin_server::runtime("following", self.budget.cores);
         let runtime =
@@ -151,12 +155,14 @@ impl Relay {
     ) -> Result<(), RelayError> {
         let (mut following, mut alerting, mut serving) =
             (JoinSet::new(), JoinSet::new(), JoinSet::new());
+        let mut peering = JoinSet::new();
         self.follow_from(0, &mut following);
+        self.follow_peers_from(0, &mut peering);
         following.spawn(self.stages.memory.keep_saving());
         let (server, (successors, next)) = (self.server(&mut alerting)?, mpsc::unbounded_channel());
         serving.spawn(server.serve_with_successors(self.listener.try_clone()?, next));
         loop {
-            let known = self.reaches.len();
+            let (known, peers) = (self.reaches.len(), self.config.peers.clone());
             let config = tokio::select! {
                 Some(ended) = serving.join_next() => return Ok(ended.map_err(io::Error::from)??),
                 opened = late_reaches(&mut self.opener) => {
@@ -170,6 +176,12 @@ impl Relay {
                 tracing::warn!("the earlier settings stay: {error}");
             }
             self.follow_from(known, &mut following);
+            if peers == self.config.peers {
+                self.follow_peers_from(known, &mut peering);
+            } else {
+                peering.shutdown().await;
+                self.follow_peers_from(0, &mut peering);
+            }
             // Each reach's alerts have one writer, which carries on from the last.
             alerting.shutdown().await;
             successors.send(self.server(&mut alerting)?).ok();
@@ -182,9 +194,14 @@ impl Relay {
             self.upkeep.add_reach(reach.archive.clone(), reach.known_rosters());
             tasks.spawn(follow::supervise(reach.clone()));
             tasks.spawn(crate::present::run(reach.clone()));
-            tasks.spawn(crate::present::limit_the_time(reach.clone(), self.config.peers.clone()));
             tasks.spawn(crate::seek::run(reach.clone(), charter_path.clone()));
             tasks.spawn(crate::reports::keep_saving(reach.clone()));
+        }
+    }
+
+    fn follow_peers_from(&self, first: usize, tasks: &mut JoinSet<()>) {
+        for (reach, _) in &self.reaches[first..] {
+            tasks.spawn(crate::present::limit_the_time(reach.clone(), self.config.peers.clone()));
             let kept =
                 ReportRetention::new(reach.archive.clone(), &self.config, None).kept_epochs();
             for peer in &self.config.peers {
@@ -208,7 +225,9 @@ impl Relay {
         let limits = self.budget.limits(reaches.len(), sources)?;
         let mut server =
             Server::new(self.archives(), limits).for_relay().on_cores(self.budget.cores);
-        server = server.routes(crate::receipts::routes(&reaches, self.receipts_key.clone()));
+        let left_out = crate::receipts::left_out(&config.pin_dir);
+        server =
+            server.routes(crate::receipts::routes(&reaches, left_out, self.receipts_key.clone()));
         let (settings, stage_routes) =
             self.stages.choose(self.residents.clone(), &reaches, &config.peers, alerting).unzip();
         let mut places = settings.iter().flat_map(|it| &it.reaches);
@@ -232,6 +251,7 @@ impl Relay {
         for reach in &reaches {
             let mut places = settings.iter().flat_map(|it| &it.reaches);
             let place = places.find(|it| it.reach == reach.archive.reach()).cloned();
+            reach.archive.set_has_stages(place.as_ref().is_some_and(|it| !it.stages.is_empty()));
             let rule = ReportRetention::new(reach.archive.clone(), config, place);
             for peer in &config.peers {
                 alerting.spawn(copy_floods(reach.clone(), peer.clone(), rule.clone()));

@@ -34,19 +34,31 @@ const ORDER_WAIT: Duration = Duration::from_secs(5);
 
 /// A warning is no cause to take a server out of service, so it changes only the body.
 pub async fn health(State(api): State<Arc<Api>>) -> Response {
-    if let Err(refusal) = check_health(&api) {
+    let (status, mut body) = verdict(&api);
+    let unwarned = api.archives.values().filter(|it| api.is_relay() && !it.has_stages());
+    let unwarned = Vec::from_iter(unwarned.map(|it| it.reach().to_string()));
+    if !unwarned.is_empty() {
+        body["without_stages"] = unwarned.into();
+    }
+    Cache::Never.on((status, Json(body)))
+}
+
+fn verdict(api: &Api) -> (StatusCode, serde_json::Value) {
+    if let Err(refusal) = check_health(api) {
         let failing = api.archives.values().filter(|it| it.is_failing());
         let mut body = refusal.body();
         body["failing"] = failing.map(|it| it.reach().to_string()).collect();
-        return Cache::Never.on((StatusCode::SERVICE_UNAVAILABLE, Json(body)));
+        return (StatusCode::SERVICE_UNAVAILABLE, body);
     }
-    let warnings = BTreeSet::from_iter(api.archives.values().flat_map(warnings));
+    let warnings = BTreeSet::from_iter(
+        api.archives.values().filter(|it| !is_foreign(api, it)).flat_map(warnings),
+    );
     let (texts, codes) = worded(&warnings);
     let mut body = json!({"status": "ok", "warnings": texts});
     if !codes.is_empty() {
         body["warning_codes"] = json!(codes);
     }
-    Cache::Never.on(Json(body))
+    (StatusCode::OK, body)
 }
 
 fn worded<'a>(warnings: impl IntoIterator<Item = &'a Warning>) -> (Vec<String>, Vec<Code>) {
@@ -73,13 +85,20 @@ fn check_health(api: &Api) -> Result<(), Refusal> {
         |it: &Archive| api.new_reaches.contains(&it.reach()) && it.keyed().is_none();
     // Relays keep a closed reach's history. A witness at rest fetches no more, and has other reaches to serve.
     let is_excused = |it: &Archive| {
-        awaits_founders(it) || (it.has_closed() && !api.is_relay() && !api.is_station)
+        awaits_founders(it)
+            || is_foreign(api, it)
+            || (it.has_closed() && !api.is_relay() && !api.is_station)
     };
     if let Some(behind) = api.archives.values().find(|it| !it.is_healthy() && !is_excused(it)) {
         return Err(Refusal::unavailable(format!("not caught up on {}", behind.reach()))
             .coded(Code::NotCaughtUp));
     }
     Ok(())
+}
+
+/// A new witness gets every reach of its desk, and may be seated in only some.
+fn is_foreign(api: &Api, archive: &Archive) -> bool {
+    archive.status().was_never_seated && api.archives.values().any(|it| !it.status().is_outside)
 }
 
 fn warnings(archive: &Archive) -> Vec<Warning> {
@@ -173,7 +192,8 @@ pub async fn metrics(State(api): State<Arc<Api>>, sharing: Sharing) -> Answer {
         let owners = api.metrics.iter().flat_map(|source| source());
         let disk =
             api.archives.values().find_map(Archive::disk).into_iter().flat_map(DiskSpace::samples);
-        let reaches = api.archives.values().flat_map(|archive| {
+        let own = api.archives.values().filter(|it| !is_foreign(&api, it));
+        let reaches = own.flat_map(|archive| {
             samples(archive, api.is_relay()).into_iter().map(|it| it.of("reach", archive.reach()))
         });
         Ok(metrics::answer(owners.chain(disk).chain(reaches)))
@@ -197,6 +217,9 @@ fn samples(archive: &Archive, is_relay: bool) -> Vec<Sample> {
         });
         own.push(("basin_closed", 1));
         return own.into_iter().map(|(name, value)| Sample::new(name, value as f64)).collect();
+    }
+    if archive.has_stages() {
+        own.push(("basin_relay_can_warn", (!archive.is_failing()).into()));
     }
     if !is_relay {
         own.push(("basin_stations_heard", status.stations_heard as i128));

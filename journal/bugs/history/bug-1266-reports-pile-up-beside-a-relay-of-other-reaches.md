@@ -6,6 +6,8 @@
 
 **Cause.** `delete_copied` in `upkeep/receipts.rs` demands a receipt from every relay for every reach, and `basin join` lists all the desk's relays at each witness.
 
-**Fix.** Open. Let the enrolment and the witness's `relays` say which reaches a relay serves. A bare 404 must not count, since it is not signed, and a relay may only lack a charter so far.
+**Fix.** `basin join --reaches` leaves a relay a mark for each reach that it is not to serve. The relay answers a witness's question for such a reach with a signed disclaimer, which covers the nonce. The witness checks it by the listed key, and goes by the other relays, of which there must be one. A relay that only lacks a charter so far has no mark, and the reports are kept for it.
 
-**Test.** `test_known_issue_reports_are_deleted_though_a_relay_serves_only_another_reach`. It passes if `relay2` serves both.
+**Tests.** `test_reports_are_deleted_though_a_relay_serves_only_another_reach`, and `test_a_relay_that_only_lacks_a_charter_so_far_disclaims_nothing`.
+
+**Cost.** Such a relay must be up for any report to be deleted, and needs `basin join` again after a reach is added.

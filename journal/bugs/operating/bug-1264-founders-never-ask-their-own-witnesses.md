@@ -6,6 +6,8 @@
 
 **Cause.** `Applicant::fetch_charter` in `joining/applicant.rs` asks only the witnesses of the enrolment with which the station joined. `basin enrol` lists the seated witnesses, and those do not take the new charter.
 
-**Fix.** Open. Have `basin enrol` list confirmed witnesses too, and have the runbook join those first. Or let every witness hand out each charter of the enrolment. `basin charter` should warn if none of a reach's witnesses is in the enrolment.
+**Fix.** `basin join` leaves a witness the charters of the enrolment's other reaches, and the witness hands those out too. A founder checks the authority's signature as before. Listing confirmed witnesses in the enrolment would have helped only founders that join after them.
 
-**Test.** `test_known_issue_a_reach_is_founded_on_witnesses_of_its_own`. It passes after `basin enrol --witnesses`, if that comes before the founders join.
+**Tests.** `test_a_reach_is_founded_on_witnesses_of_its_own`.
+
+**Cost.** A witness keeps one small file for each reach that it does not serve. `basin join` must be run at an old witness too, as the runbook says.

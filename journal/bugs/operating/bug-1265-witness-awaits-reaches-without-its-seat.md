@@ -6,6 +6,9 @@
 
 **Cause.** `Args::choose` in `joining/site.rs` gives a witness that is no member yet every reach of the desk, and a later `join` takes none away. Health, the backup and `Reaches::is_spent` all count a reach that never seated it.
 
-**Fix.** Open. Count a reach only once a roster or a live list names the witness.
+**Fix.** A witness that has a seat somewhere leaves the reaches that never seated it out of `/healthz` and its metrics. Its backup leaves them out too, if it has none of their history.
+**Still open:** such a witness does not erase its identity by itself once it is replaced. It cannot tell a reach that will never seat it from one whose order is on its way, and erasing would spoil that order. `basin join --reaches` avoids this.
 
-**Test.** `test_known_issue_a_new_witness_of_one_reach_among_two_is_healthy`. It passes with `--reaches r01`.
+**Tests.** `test_a_new_witness_of_one_reach_among_two_is_healthy`.
+
+**Cost.** A witness that has not heard of its seat in a second reach is healthy. `basin fleet` shows it as out there.

@@ -6,6 +6,8 @@
 
 **Cause.** `Saved::restore` in `operate/backup/authority.rs` leaves the mark that makes the signer skip 32 numbers only for the backup's own reaches.
 
-**Fix.** Open. Mark the whole of `list-numbers/` as restored, and skip in each reach that has no number saved since.
+**Fix.** A restore first marks the whole of `list-numbers/`. The signer then skips in each reach that has no number saved since.
 
-**Test.** `test_known_issue_unsent_orders_are_voided_in_a_reach_that_a_backup_lacks`. Its control is `test_the_first_orders_of_a_restored_authority_void_unsent_ones`.
+**Tests.** `test_unsent_orders_are_voided_in_a_reach_that_a_backup_lacks`.
+
+**Cost.** The first list of a reach that is chartered after a restore skips 32 numbers too.

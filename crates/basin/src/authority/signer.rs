@@ -20,6 +20,8 @@ use super::rebuilding;
 use super::register::Register;
 use crate::shared::system::note;
 
+const RESTORED: &str = "restored";
+
 pub struct Signer {
     pub authority: Identity,
     /// Earlier keys of the authority, to which the parts of a lost share may still open (K9).
@@ -62,7 +64,7 @@ impl Numbers {
             ));
             planned.saturating_add(NUMBERS_SKIPPED - 1)
         });
-        let next = match self.restored_path(register).exists() {
+        let next = match self.may_have_forgotten(register) {
             true => last.saturating_add(1).max(planned).saturating_add(NUMBERS_SKIPPED),
             false => last.saturating_add(1),
         };
@@ -77,8 +79,19 @@ impl Numbers {
         self.write(&self.path(register), &format!("{number}\n"))
     }
 
+    /// So may lists of reaches that the backup lacks.
+    pub fn mark_as_restored(&self) -> Result<()> {
+        self.write(&self.0.join(RESTORED), "")
+    }
+
+    /// Whether no number of the reach has been saved since a restore.
+    fn may_have_forgotten(&self, register: &Register) -> bool {
+        self.restored_path(register).exists()
+            || (self.0.join(RESTORED).exists() && !self.path(register).exists())
+    }
+
     fn restored_path(&self, register: &Register) -> PathBuf {
-        self.path(register).with_extension("restored")
+        self.path(register).with_extension(RESTORED)
     }
 
     fn save(&self, register: &Register, number: u64) -> Result<()> {

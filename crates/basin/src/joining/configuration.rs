@@ -1,13 +1,18 @@
 //! The `config.toml` that `basin join` writes for each role.
 
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use basin_cluster::{Address, Role};
 use basin_node::config::{SecondLink, read_toml, write_toml};
-use toml::{Table, Value, toml};
+use basin_node::files;
+use toml::{Spanned, Table, Value, toml};
 
 use crate::shared::desk_files::{Enrolment, reach_of};
+use crate::shared::system::note;
 
 /// What only the site can say.
 #[derive(clap::Args)]
@@ -28,7 +33,7 @@ pub struct Options {
 }
 
 impl Options {
-    /// Writes a new configuration. One that is there may have been edited, and is never replaced.
+    /// Writes a new configuration. One that is there may have been edited, and only gains relays.
     pub fn provide(
         &self,
         path: &Path,
@@ -45,7 +50,12 @@ impl Options {
                     "{file} is there already, with another `{key}`. To change that, edit the file and restart {name}"
                 );
             }
-            return Ok(());
+            return match role {
+                Role::Relay => add_relays(path, &kept, "peers", enrolment),
+                Role::Station => add_relays(path, &kept, "relays", enrolment),
+                // A witness deletes no reports while one of its relays is away, so its keeper chooses them.
+                Role::Witness => Ok(()),
+            };
         }
         let (key, option) =
             if role == Role::Station { ("sensor", "--sensor") } else { ("http", "--address") };
@@ -108,6 +118,40 @@ impl Options {
     }
 }
 
+/// Adds the enrolment's relays to the list at `key`, and leaves the rest of the file as it was written.
+/// A relay that lacks a peer cannot get old reports back from it.
+fn add_relays(path: &Path, kept: &Table, key: &str, enrolment: &Enrolment) -> Result<()> {
+    let mut listed: Vec<String> = match kept.get(key) {
+        Some(list) => list.clone().try_into().with_context(|| format!("cannot use `{key}`"))?,
+        None => Vec::new(),
+    };
+    let own = kept.get("http").and_then(Value::as_str);
+    let is_new = |it: &&String| Some(it.as_str()) != own && !listed.contains(it);
+    let new = Vec::from_iter(enrolment.relays.iter().filter(is_new).cloned());
+    if new.is_empty() {
+        return Ok(());
+    }
+    listed.extend(new.iter().cloned());
+    let add = || {
+        let text = with_value(fs::read_to_string(path)?, key, &listed.into())?;
+        let mode = fs::metadata(path)?.permissions().mode();
+        anyhow::Ok(files::replace(&path.canonicalize()?, text.as_bytes(), mode)?)
+    };
+    add().with_context(|| format!("cannot add {new:?} to `{key}` in {}", path.display()))?;
+    note(format_args!("Added {} to `{key}`.", new.join(", ")));
+    Ok(())
+}
+
+fn with_value(mut text: String, key: &str, value: &Value) -> Result<String> {
+    let values: BTreeMap<String, Spanned<Value>> = toml::from_str(&text)?;
+    match values.get(key) {
+        Some(old) => text.replace_range(old.span(), &value.to_string()),
+        // Further down, the line could fall into a table.
+        None => text = format!("{key} = {value}\n{}", text.trim_start_matches('\u{feff}')),
+    }
+    Ok(text)
+}
+
 /// The table, with or without its heading. A trace's path counts from this file, as in any other.
 fn read_sensor(file: &Path) -> Result<Value> {
     let mut table: Table = read_toml(file)?;
@@ -116,4 +160,20 @@ fn read_sensor(file: &Path) -> Result<Value> {
         *trace = path::absolute(file.with_file_name(&*trace))?.display().to_string();
     }
     Ok(sensor)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_is_set_in_a_file_as_people_save_it_and_all_else_stays() {
+        let set = |text: &str| with_value(text.into(), "relays", &vec!["b:1"].into()).unwrap();
+        let rest = "# ours\r\n[sensor]\r\nrelays = 1\r\n";
+        assert_eq!(
+            set(&format!("\u{feff}relays = [\r\n 'a:1',\r\n] {rest}")),
+            format!("\u{feff}relays = [\"b:1\"] {rest}")
+        );
+        assert_eq!(set(&format!("\u{feff}{rest}")), format!("relays = [\"b:1\"]\n{rest}"));
+    }
 }

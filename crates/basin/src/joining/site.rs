@@ -9,10 +9,11 @@ use basin_cluster::Role;
 use basin_node::config::{read_toml, write_toml};
 use basin_node::keys::{create_identity, load_identity, pin_path, save_pin};
 use basin_node::{
-    ByteOrder, CharterFile, MemberEntry, ModbusGauge, SensorConfig, StationConfig, TraceFile,
-    WitnessConfig, origin,
+    Application, ByteOrder, CharterFile, MemberEntry, ModbusGauge, SensorConfig, StationConfig,
+    TraceFile, WitnessConfig, origin,
 };
 use basin_reading::{Member, NodeKey, ReachId};
+use basin_relay::receipts::set_left_out;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 
 use super::applicant::Applicant;
@@ -153,6 +154,11 @@ impl Args {
             site.add(reach, register)
                 .with_context(|| format!("cannot add {}", register.reach()))?;
         }
+        let is_chosen = |id| reaches.iter().any(|(_, it)| it.reach() == id);
+        let others = enrolment.reaches.iter().filter(|it| !is_chosen(it.charter.reach));
+        if self.role != Role::Station {
+            others.into_iter().try_for_each(|it| site.leave_out(it))?;
+        }
         if let Some(member) = applying.clone() {
             let (authority, witnesses) = (enrolment.authority, enrolment.witnesses.clone());
             let applicant =
@@ -259,7 +265,7 @@ impl Site {
                 pin_path(identity, id)
             }
             Kind::Relay { pin_dir } => {
-                fs::create_dir_all(pin_dir).map(|()| pin_dir.join(format!("{id}.pem")))?
+                set_left_out(pin_dir, id, false).map(|()| pin_dir.join(format!("{id}.pem")))?
             }
         };
         reach.key()?.iter().try_for_each(|key| save_pin(&pin, key))?;
@@ -268,6 +274,22 @@ impl Site {
             note(format_args!("Added {id}, at roster {}.", rosters.newest().generation));
         }
         CharterFile::save_rosters(&charter, rosters)
+    }
+
+    /// A witness hands the reach's charter to its founders all the same. A relay tells the witnesses
+    /// not to keep the reach's reports for it.
+    fn leave_out(&self, Reach { charter, .. }: &Reach) -> Result<()> {
+        match &self.kind {
+            Kind::Node { identity, .. } => {
+                let dir = Application::other_charters_dir(identity);
+                fs::create_dir_all(&dir)?;
+                write_toml(&dir.join(format!("{}.toml", charter.reach)), charter)
+            }
+            Kind::Relay { pin_dir } => {
+                let serves_it = self.charter_path(charter.reach).is_ok_and(|it| it.exists());
+                set_left_out(pin_dir, charter.reach, !serves_it)
+            }
+        }
     }
 
     fn charter_path(&self, reach: ReachId) -> Result<PathBuf> {

@@ -1,4 +1,5 @@
 //! A witness deletes old reports only as far as every relay in its `relays` has signed for them.
+//! A relay that signs that it is not meant to serve the reach does not count.
 //!
 //! It knows each relay's key from a file beside its identity, and never learns one from an answer: whoever gave
 //! the first could then have the only copies deleted. A relay that is away, or whose key is not listed, makes the
@@ -9,14 +10,14 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use basin_api::client::Client;
+use basin_api::client::{Answer, Client};
 use basin_api::wire::text::Text;
 use basin_api::wire::{Copied, ReceiptJson};
 use basin_node::config::WitnessConfig;
 use basin_node::{OpenReach, Upkeep};
-use basin_reading::Nonce;
 use basin_reading::warning::Warning;
-use basin_relay::receipts::{Question, advice, listed_keys};
+use basin_reading::{NodeKey, Nonce};
+use basin_relay::receipts::{DisclaimerJson, Question, advice, listed_keys};
 use futures_util::future::join_all;
 use tokio::time::sleep;
 use tracing::warn;
@@ -54,26 +55,35 @@ async fn delete_copied(client: &Client, config: &WitnessConfig, reach: &OpenReac
     let (witness, nonce) = (config.name.clone(), Nonce(rand::random()));
     let question = Question { witness, nonce, edition: Some(edition) };
     let path = question.path(archive.reach());
-    let receipts = join_all(config.relays.iter().map(|it| client.get_json(it, &path))).await;
-    let check = |(relay, receipt): (&String, Result<ReceiptJson, _>)| {
-        let receipt = receipt.with_context(|| format!("the relay {relay} gives no receipt"))?;
-        ensure!(question.is_answered_by(charter, &receipt), "the receipt of {relay} is FORGED");
-        require_listed_key(&config.identity, relay, &receipt).map(|()| receipt.copied)
+    ensure!(!config.relays.is_empty(), "its configuration has no `relays`: list every relay there");
+    let answers = join_all(config.relays.iter().map(|it| client.get(it, &path))).await;
+    let check = |(relay, answer): (&String, Result<Answer, _>)| {
+        let silent = || format!("the relay {relay} gives no receipt");
+        let answer = answer.with_context(silent)?;
+        let (key, is_signed, copied) = match answer.json::<DisclaimerJson>() {
+            Ok(it) => (it.relay, question.is_disclaimed_by(archive.reach(), &it), None),
+            Err(_) => {
+                let it: ReceiptJson =
+                    answer.success().and_then(|it| it.json()).with_context(silent)?;
+                (it.relay, question.is_answered_by(charter, &it), Some(it.copied))
+            }
+        };
+        ensure!(is_signed, "the receipt of {relay} is FORGED");
+        require_listed_key(&config.identity, relay, key).map(|()| copied)
     };
-    let checked = Vec::from_iter(config.relays.iter().zip(receipts).map(check));
-    let copied =
-        checked.into_iter().collect::<Result<Vec<_>>>()?.into_iter().reduce(Copied::in_common);
-    let copied = copied.context("its configuration has no `relays`: list every relay there")?;
+    let checked = config.relays.iter().zip(answers).map(check).collect::<Result<Vec<_>>>()?;
+    let copied = checked.into_iter().flatten().reduce(Copied::in_common);
+    let copied = copied.context("none of its `relays` serves the reach")?;
     Ok(tokio::task::spawn_blocking(move || archive.delete_copied_reports(edition, copied))
         .await??)
 }
 
-fn require_listed_key(identity: &Path, relay: &str, receipt: &ReceiptJson) -> Result<()> {
+fn require_listed_key(identity: &Path, relay: &str, key: NodeKey) -> Result<()> {
     let (keys, advice) = (listed_keys(identity)?, advice(identity, relay));
     let listed =
         keys.get(relay).with_context(|| format!("the relay {relay} has no key here: {advice}"))?;
     ensure!(
-        *listed == receipt.relay.to_text(),
+        *listed == key.to_text(),
         "the relay {relay} signs with another key than before. If it has been installed anew, {advice}"
     );
     Ok(())

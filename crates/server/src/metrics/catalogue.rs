@@ -74,6 +74,7 @@ pub const HELP: &[(&str, &str)] = &[
     // Relays.
     ("basin_relay_witnesses_heard", "Witnesses that the relay is following."),
     ("basin_relay_forgeries_total", "Forged readings, pages and proofs that servers have given the relay."),
+    ("basin_relay_can_warn", "1 while the relay can warn of the reach's floods. Absent if it has no flood stages for the reach."),
     // Dams.
     ("basin_dam_quality", "The quality register: 0 no reading, 1 good, 2 missed, 3 conflict, 4 time unverified, 5 other datum, 6 bracketed."),
     ("basin_dam_level_mm", "The level that the dam holds, whatever its quality."),

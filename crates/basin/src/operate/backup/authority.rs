@@ -102,12 +102,15 @@ impl Saved {
         fs::create_dir_all(dir)?;
         ensure!(fs::read_dir(dir)?.next().is_none(), "it is not empty, and may hold newer files");
         let key_path = dir.join("authority.key");
+        // The mark comes first, so that a restore that is cut short leaves no key without it.
+        let numbers = Numbers::of(&key_path, &key_path);
+        numbers.mark_as_restored()?;
         files::create(&key_path, self.key.as_bytes(), PRIVATE_MODE)?;
         for (register, (chain, number)) in registers.iter().zip(&self.reaches) {
             let charter = dir.join(format!("{}.toml", register.reach()));
             chain.charter()?.write(&charter)?;
             CharterFile::save_rosters(&charter, register.rosters())?;
-            Numbers::of(&key_path, &key_path).restore(register, *number)?;
+            numbers.restore(register, *number)?;
         }
         Ok(files::sync_parent(&key_path)?)
     }

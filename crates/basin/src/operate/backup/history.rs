@@ -45,9 +45,13 @@ pub fn make(config: &Path, output: &Path) -> Result<()> {
         let (key, dir) = (load_pin(&pin)?, home.archive_dir(id));
         add_kept_rosters(&mut rosters, &pin)?;
         let newest = rosters.newest();
-        let is_a_stranger = !newest.is_open() && newest.members().all(|it| it.name != home.name);
+        // It owes the history of an open reach that has ever seated it.
+        let counted = rosters.since(if newest.is_open() { 0 } else { newest.generation });
+        let is_a_stranger =
+            counted.iter().flat_map(|it| it.members()).all(|it| it.name != home.name);
         if is_a_stranger && !(dir.exists() && has_an_outcome(&dir, id)?) {
-            note(format_args!("{id}: closed without this witness, which has none of its history"));
+            let state = if newest.is_open() { "runs" } else { "closed" };
+            note(format_args!("{id}: {state} without this witness, which has none of its history"));
             continue;
         }
         let Some(key) = key.filter(|_| dir.exists()) else {

@@ -50,6 +50,7 @@ struct Health {
     warnings: Vec<String>,
     warning_codes: Vec<Code>,
     failing: Option<BTreeSet<String>>,
+    without_stages: BTreeSet<String>,
 }
 
 #[derive(Deserialize)]
@@ -61,8 +62,10 @@ struct Listed {
 
 struct Answer {
     health: Health,
-    /// The reaches for which residents can rely on it.
+    /// The reaches on which it is up to date.
     sound: BTreeSet<String>,
+    /// The reaches whose floods it is set up to warn of.
+    staged: BTreeSet<String>,
 }
 
 impl Answer {
@@ -72,7 +75,9 @@ impl Answer {
             health.failing.as_ref().map_or(health.error.is_some(), |it| it.contains(reach))
         };
         let open = listed.into_iter().filter(|it| !it.unavailable).map(|it| it.reach);
-        Self { sound: open.filter(|it| !fails(it)).collect(), health }
+        let open = BTreeSet::from_iter(open);
+        let staged = &open - &health.without_stages;
+        Self { sound: open.into_iter().filter(|it| !fails(it)).collect(), staged, health }
     }
 }
 
@@ -100,7 +105,11 @@ impl Relays {
             let Ok(reach) = view.reach.parse() else { continue };
             let own = Vec::from_iter(self.0.iter().filter(|(it, _)| it.may_serve(reach)));
             let answers = Vec::from_iter(own.iter().filter_map(|(_, it)| it.as_ref()));
-            let up = answers.iter().filter(|it| it.sound.contains(&view.reach)).count();
+            let has_stages = |it: &&Answer| it.staged.contains(&view.reach);
+            // A basin may give no flood alerts at all. Only the word of all its relays shows that.
+            let needs_stages = answers.len() < own.len() || answers.iter().any(has_stages);
+            let sound = answers.iter().filter(|it| it.sound.contains(&view.reach));
+            let up = sound.filter(|it| !needs_stages || has_stages(it)).count();
             view.relays_up = (!own.is_empty()).then_some(up);
             // A relay that runs is not to blame while the reach gives it nothing to serve.
             if view.relays_up == Some(0) && (view.signing || answers.is_empty()) {

@@ -157,6 +157,9 @@ impl Reach {
                 Instant::now() + self.epochs_between_summaries() * self.period() + SLACK,
             ),
             is_outside,
+            was_never_seated: is_outside
+                && self.role == Role::Witness
+                && !self.archive.has_listed_witness(&self.own_key),
             // A witness may still serve other reaches.
             is_off_duty: is_outside && self.role == Role::Station,
             is_spent: told.spent_from.is_some() && self.showing.is_spent == Some(true),
