@@ -1,12 +1,15 @@
-"""A dam and a command whose first name server is dead, so that every lookup takes 5 s."""
+"""Programs whose first name server is dead, so that every lookup takes 5 s."""
 
 import contextlib
 import ctypes
 import os
 import socket
+import socketserver
 import subprocess
+import sys
 import threading
 from collections.abc import Callable, Iterator
+from itertools import islice
 from pathlib import Path
 
 import pytest
@@ -14,7 +17,7 @@ from basincheck.rig import sandbox
 
 from support.basin import small_basin
 from support.dam import GOOD, run_dam
-from support.system import BASIN, wait_for
+from support.system import BASIN, ROOT, running, wait_for
 from test_dam import Mosquitto
 
 pytestmark = pytest.mark.skipif(
@@ -70,3 +73,61 @@ def test_a_dead_name_server_hides_no_source_and_no_broker(
         with run_dam(tmp_path, basin.key_pem(), None, [basin.url("")], mqtt, **options):
             wait_for("the dam online", broker.online)
         subprocess.run([BASIN, "status", relay], check=True, **options)
+
+
+class Gauge(socketserver.BaseRequestHandler):
+    """Answers one question on each connection, with 3,412."""
+
+    def handle(self) -> None:
+        if question := self.request.recv(12):
+            self.request.sendall(question[:4] + b"\0\5" + question[6:8] + b"\2\x0d\x54")
+
+
+def test_a_dead_name_server_hides_no_gauge(
+    tmp_path: Path, use_the_name_servers: Callable[[], None]
+) -> None:
+    with small_basin(tmp_path) as basin, socketserver.TCPServer(("127.0.0.1", 0), Gauge) as gauge:
+        threading.Thread(target=gauge.serve_forever, args=[0.05], daemon=True).start()
+        basin.use_sensor(f"""
+            [sensor]
+            kind = "modbus"
+            link = {{ tcp = "gauge.example.org:{gauge.server_address[1]}" }}
+            unit = 1
+            table = "input"
+            address = 0
+            format = "u16"
+            scale_mm = 1.0
+            offset_mm = 0
+            valid = [0, 10000]
+            timeout_ms = 100
+        """)
+        argv = [BASIN, "gauge", basin.config_file("r01-s01")]
+        options = {"preexec_fn": use_the_name_servers, "stdout": subprocess.PIPE, "text": True}
+        with running(*argv, **options) as process:
+            assert "3412 mm\n" in islice(process.stdout, 20)
+        gauge.shutdown()
+
+
+class GivenUp(Exception):
+    """The source serves the reading, and its name resolves."""
+
+
+@pytest.mark.xfail(strict=True, raises=GivenUp, reason="a lookup counts towards `timeout_s`")
+def test_known_issue_a_dead_name_server_hides_no_source_from_the_python_client(
+    tmp_path: Path, use_the_name_servers: Callable[[], None]
+) -> None:
+    script = "import sys, basin_client; basin_client.Reach('r01', *sys.argv[1:]).latest()"
+    with small_basin(tmp_path, witnesses=5) as basin:
+        basin.up()
+        (key := tmp_path / "r01.pem").write_bytes(basin.key_pem())
+        relay = basin.url("").replace("127.0.0.1", "relay.example.org")
+        done = subprocess.run(
+            [sys.executable, "-c", script, key, relay],
+            cwd=ROOT / "clients" / "python",
+            preexec_fn=use_the_name_servers,
+            capture_output=True,
+            text=True,
+        )
+    if "it timed out" in done.stderr:
+        raise GivenUp
+    assert done.returncode == 0, done.stderr

@@ -93,13 +93,22 @@ impl Resolver {
 
     /// Where `name:port` leads, or last led. Safe to cancel: the next call gains by this one's lookup.
     pub async fn addresses(&self, host: &str) -> io::Result<Vec<SocketAddr>> {
+        self.addresses_or_last(host, SLOW_AFTER).await
+    }
+
+    /// The same, for a caller to whom a lookup is slow after this time.
+    pub async fn addresses_or_last(
+        &self,
+        host: &str,
+        slow_after: Duration,
+    ) -> io::Result<Vec<SocketAddr>> {
         if let Ok(address) = host.parse() {
             return Ok(vec![address]);
         }
         let found = match self.names.state(host) {
             (Some(Ok(last)), running) => {
                 let newer = self.answer(host, Some(&last));
-                let newer = timeout(SLOW_AFTER.saturating_sub(running), newer).await;
+                let newer = timeout(slow_after.saturating_sub(running), newer).await;
                 Ok(newer.ok().and_then(Result::ok).unwrap_or(last))
             }
             (Some(Err(_)) | None, _) => self.answer(host, None).await,

@@ -6,8 +6,8 @@
 
 **Cause.** A request had 2 or 3 s, which covered the lookup. Each try began a new lookup, and dropped its answer.
 
-**Fix.** All HTTP clients use [one shared lookup for each name](../../relays/one-lookup-for-each-name.md). A name's first lookup does not count towards a request's time.
+**Fix.** All HTTP clients use [one shared lookup for each name](../../relays/one-lookup-for-each-name.md). A name's first lookup does not count towards a request's time. A station looked its Modbus gauge's name up within each sample's time, and now uses the same lookups.
 
-**Tests.** `test_a_dead_name_server_hides_no_source_and_no_broker`, in `interop/test_name_servers.py`.
+**Tests.** `test_a_dead_name_server_hides_no_source_and_no_broker` and `test_a_dead_name_server_hides_no_gauge`, in `interop/test_name_servers.py`.
 
 **Cost.** A name that never resolves delays a program's first request to it by up to 12 s.

@@ -21,6 +21,7 @@ use std::{mem, thread};
 
 use crate::clock::now_ms;
 use anyhow::{Context as _, Result, bail, ensure};
+use basin_api::names::RESOLVER;
 use basin_reading::Epoch;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -223,11 +224,17 @@ impl ModbusGauge {
         rtu::attach_slave(RtuLine::new(line, unit, echo), Slave(unit))
     }
 
+    /// A slow lookup outlasts its sample, and serves the next.
+    async fn dial(&self, address: &str) -> std::io::Result<TcpStream> {
+        let slow_after = Duration::from_millis(self.config.timeout_ms) / 4;
+        TcpStream::connect(&RESOLVER.addresses_or_last(address, slow_after).await?[..]).await
+    }
+
     async fn connect(&self) -> Result<Context> {
         let unit = Slave(self.config.unit);
         match &self.config.link {
-            Link::Tcp(address) => Ok(tcp::attach_slave(TcpStream::connect(address).await?, unit)),
-            Link::RtuOverTcp(address) => Ok(self.attach_rtu(TcpStream::connect(address).await?)),
+            Link::Tcp(address) => Ok(tcp::attach_slave(self.dial(address).await?, unit)),
+            Link::RtuOverTcp(address) => Ok(self.attach_rtu(self.dial(address).await?)),
             Link::Rtu { device, baud, parity, stop_bits } => {
                 let parity = match parity {
                     Parity::None => tokio_serial::Parity::None,
