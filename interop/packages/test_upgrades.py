@@ -133,7 +133,9 @@ def test_a_basin_of_wire_format_12_upgrades_beside_a_closed_reach(tmp_path, monk
 
         def history(server):
             export = BASIN, "export", basin.url("", server), "--reach=r02"
-            return subprocess.run(export, capture_output=True).stdout
+            # Servers may hold different signatures of one reading. The export has checked each.
+            lines = subprocess.run(export, capture_output=True).stdout
+            return re.sub(rb'"signature":"[^"]*"', b"", lines)
 
         def says(name, words):
             return any(words in it for it in get_json(basin.url("/healthz", name))["warnings"])

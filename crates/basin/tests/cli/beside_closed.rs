@@ -3,7 +3,7 @@
 
 use std::fs;
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::rig::{Rig, eventually, succeeded};
 use crate::sites::Sites;
@@ -36,6 +36,20 @@ fn passes(rig: &Rig, arguments: &str) -> String {
         let output = rig.basin(arguments).output().unwrap();
         output.status.success().then(|| succeeded(output))
     })
+}
+
+/// A server's history of r02, which must pass the audit. Servers may hold different signatures of one
+/// reading, so those are left out.
+fn audited_history(rig: &Rig, server: &str, key: &str) -> Vec<Value> {
+    let text = rig.ok(&format!("export {server} --reach r02"));
+    rig.write("audited.jsonl", &text);
+    rig.ok(&format!("audit --key {key} audited.jsonl"));
+    let unsigned = |line| {
+        let mut json: Value = serde_json::from_str(line).unwrap();
+        json["signature"].take();
+        json
+    };
+    text.lines().map(unsigned).collect()
 }
 
 #[test]
@@ -113,10 +127,8 @@ fn restore_the_closed_reach_at_a_later_witness(sites @ Sites { rig, .. }: &Sites
     rig.ok("backup restore both.backup w7/config.toml");
     sites.join(&["w7"]);
     sites.get("w7", "/healthz");
-    assert_eq!(
-        rig.ok(&format!("export {} --reach r02", sites.address("w7"))),
-        rig.read("r02.jsonl")
-    );
+    let history = |name| audited_history(rig, &sites.address(name), "desk/r02.pem");
+    assert_eq!(history("w7"), history("relay1"));
     passes(rig, "backup witness w7/config.toml -o restored.backup");
     assert!(rig.ok("backup check restored.backup --keys desk").contains("is sound"));
 }
@@ -199,12 +211,13 @@ fn nodes_that_missed_the_closing_and_lost_their_disks_get_the_history() {
     let rests = |name: &str| rig.read(&format!("b/nodes/{name}/log")).contains("reach has closed");
     eventually("their rest", || FOUNDING_WITNESSES[..4].iter().all(|it| rests(it)).then_some(()));
     rig.ok("up b --detach");
-    let export = |name| rig.said(&format!("export {} --reach r02", rig.process(name).http));
+    let export =
+        |name| audited_history(&rig, &rig.process(name).http, "b/nodes/w1/identity.r02.pem");
     let whole = export("relay1");
     for name in absent {
         eventually("its rest", || rests(name).then_some(()));
         eventually("its health", || rig.get(name, "/healthz"));
-        assert!(whole.contains("page") && export(name) == whole, "{name}");
+        assert_eq!(export(name), whole, "{name}");
     }
 }
 
