@@ -36,3 +36,16 @@ The notice had a hole of its own. A calibration that waited for a `vacate` count
 
 A word has one bit for a share, and the witness's own copy of the confirmations says of which sharing. A word that named only the newest sharing would split honest holders between two sharings whenever liars have spoilt the newer one.
 The bits travel in the field in which a witness vouches for its history, so the words in stored records keep their bytes and signatures.
+
+## The drawn scenes
+
+`tests/orders/drawn.rs` draws two plans at once, with locked steps, cancellations, power cuts and lost stations. A scene takes about three seconds.
+
+| With this taken out | Scenes that fail |
+|---|---|
+| The premise, and the wait for levels | 3 of 48 |
+| The notice of a closing | 2 of 48 |
+| The waits of a resize | 3 of 72 that draw shrinks |
+
+The first version drew evenly from all kinds of step, and never lost the key in 48 scenes without the fix. That takes the loss of exactly the leavers of a deep shrink. So each scene now has a theme, and half of the floods take the plan's leavers first.
+With the fixes, 240 scenes of the first version passed, and 120 of the present one. The scenes have no liars, and lose no station while a resize is under way (bug 1012).
