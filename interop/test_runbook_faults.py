@@ -6,8 +6,6 @@ import signal
 import subprocess
 from pathlib import Path
 
-import pytest
-
 from support.gauge import tcp_gauge
 from support.joined import WITNESSES, Joined, commissioned
 from support.system import BASIN, free_port, get_json, running, status_of, wait_for
