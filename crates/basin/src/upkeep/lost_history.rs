@@ -46,9 +46,8 @@ pub async fn run(client: &Client, upkeep: &Upkeep, config_path: &Path) -> Infall
             *looks = if std::mem::replace(last, lacking) == lacking { *looks + 1 } else { 0 };
             if let Some(newest) = lacking.filter(|_| *looks % LOOKS_BETWEEN_TRIES == 1)
                 && let Ok(config) = WitnessConfig::load(config_path)
-                && config.backfill_bytes_per_s != Some(0)
             {
-                fetch_from(client, &config.relays, &reach, newest).await;
+                fetch_from(client, &config, &reach, newest).await;
             }
         }
     }
@@ -64,19 +63,25 @@ fn newest_lacking(archive: &Archive, end: Epoch) -> Option<Epoch> {
 }
 
 /// Goes back from this epoch a page at a time, for as long as any relay answers.
-async fn fetch_from(client: &Client, relays: &[String], reach: &OpenReach, newest: Epoch) {
+async fn fetch_from(client: &Client, config: &WitnessConfig, reach: &OpenReach, newest: Epoch) {
     let (archive, mut next) = (&reach.archive, Some(newest));
     while let Some((last, keyed)) = next.zip(archive.keyed()) {
         let first = last - last.saturating_sub(keyed.first_epoch) % Page::EPOCHS;
         let is_whole = || newest_lacking(archive, last + 1).is_none_or(|it| it < first);
         let ask = |relay| ask(client, relay, (archive, &keyed), first..=last);
         let (mut answers, mut has_answered) =
-            (FuturesUnordered::from_iter(relays.iter().map(String::as_str).map(ask)), false);
+            (FuturesUnordered::from_iter(config.relays.iter().map(String::as_str).map(ask)), false);
         while !is_whole()
             && let Some(answer) = answers.next().await
         {
             match answer {
-                Ok(news) if news != Outcomes::default() => hand_in(reach, news).await,
+                Ok(news) if news != Outcomes::default() => {
+                    let bytes = hand_in(reach, news).await;
+                    // The operator's limit on copying holds for this too.
+                    let pause_ms =
+                        config.backfill_bytes_per_s.and_then(|it| (bytes * 1000).checked_div(it));
+                    sleep(Duration::from_millis(pause_ms.unwrap_or(0))).await;
+                }
                 Ok(_) => {}
                 Err(why) => {
                     debug!(reach = %archive.reach(), %why, "a relay gave no history");
@@ -120,14 +125,16 @@ async fn ask(
     Ok(Outcomes { signed: gaps.filter_map(genuine).collect(), pages, ..Outcomes::default() })
 }
 
-/// Returns once the archive has it, so that the mailbox never overflows.
-async fn hand_in(reach: &OpenReach, news: Outcomes) {
+/// Returns its bytes once the archive has it, so that the mailbox never overflows.
+async fn hand_in(reach: &OpenReach, news: Outcomes) -> u64 {
     let (archive, mut changes) = (&reach.archive, reach.archive.changes());
     let (reading, page) =
         (news.signed.last().map(|it| it.0), news.pages.first().map(|it| it.page.first_epoch));
     let (readings, pages) = (news.signed.len(), news.pages.len());
     info!(reach = %archive.reach(), readings, pages, "a relay has history that no peer has given");
-    reach.hand_in(Message::History(history::Message::Answer(news)).encode());
+    let message = Message::History(history::Message::Answer(news)).encode();
+    let bytes = message.len() as u64;
+    reach.hand_in(message);
     let saved = async {
         while reading.is_some_and(|it| archive.newest_gap(it..=it).is_some())
             || page.is_some_and(|it| archive.newest_unpaged(it..=it).is_some())
@@ -136,4 +143,5 @@ async fn hand_in(reach: &OpenReach, news: Outcomes) {
         }
     };
     timeout(SAVING_PATIENCE, saved).await.ok();
+    bytes
 }
