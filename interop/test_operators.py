@@ -126,7 +126,12 @@ def test_a_founder_follows_its_authority_to_a_new_key(tmp_path: Path) -> None:
             for name in "r02-s02", "r02-s03":
                 entry = run("keygen", tmp_path / name, f"--name={name}")
                 (desk / f"confirmed/{name}.toml").write_text(entry)
-            run("charter", desk, "r02", "--stations=3", "--witnesses=w1", "-y", "--authority", key)
+            for number in 2, 3, 4, 5:
+                name, peer = f"w{number}", f"--peer=127.0.0.1:{free_port()}"
+                entry = run("keygen", tmp_path / name, f"--name={name}", peer)
+                (desk / f"confirmed/{name}.toml").write_text(entry)
+            witnesses = "--witnesses=w1,w2,w3,w4,w5"
+            run("charter", desk, "r02", "--stations=3", witnesses, "-y", "--authority", key)
             config = basin.config_file("w1")
             charters = f'charters = ["{desk}/r02.toml", '
             config.write_text(config.read_text().replace("charters = [", charters))

@@ -1,4 +1,4 @@
-"""`publish` and `update`, with real apt and gpg, in a directory that stands for the station's machine.
+"""`publish` and `update`, with real apt and gpg, in a directory that stands for a station.
 
 Stubs stand for systemd, the installing and the program. packages/test_updates.py has the real ones.
 """
@@ -20,6 +20,7 @@ STATION = "r01-s01"
 PROGRAM = """case $1 in
 fleet) [ -e $MACHINE/run/basin-on-trial ] && cat $MACHINE/on-trial || cat $MACHINE/before ;;
 may-restart) [ ! -e $MACHINE/busy ] ;;
+check) [ ! -e $MACHINE/converted ] || [ $0 != $MACHINE/usr/bin/basin ] ;;
 --version) echo '(wire)' ;;
 esac"""
 STUBS = {
@@ -130,3 +131,18 @@ def test_a_trial_is_not_blamed_for_a_state_that_outlasts_its_cause(
     machine.publish("*")
     ending = "installed 1\n" if is_installed else f"went back, since it was {on_trial}\n"
     assert machine.update(before, on_trial).endswith(ending)
+
+
+class LeftOut(Exception):
+    """The release to which the station has gone back cannot read its data."""
+
+
+@pytest.mark.xfail(strict=True, raises=LeftOut, reason="a trial runs on the station's own data")
+def test_known_issue_a_station_goes_back_from_a_release_that_converts_its_data(machine):
+    converts = "[ $1 != restart ] || [ ! -e $MACHINE/run/systemd/system/*.service ] || touch"
+    script = f"#!/bin/sh\n{converts} $MACHINE/converted\n{STUBS['systemctl']}\n"
+    machine.write("stubs/systemctl", script)
+    machine.publish("*")
+    assert "went back" in machine.update(on_trial="late")
+    if machine.attempt("$MACHINE/usr/bin/basin check || echo refused"):
+        raise LeftOut

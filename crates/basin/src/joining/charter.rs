@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use basin_cluster::{Blueprint, Timing};
 use basin_node::{CharterFile, MemberEntry};
-use basin_reading::{Member, ReachId, Roster, WitnessQuorum};
+use basin_reading::{Member, ReachId, Roster};
 
 use super::desk;
 use crate::authority::checks::{check_addresses, warn_of_tolerance};
@@ -149,21 +149,17 @@ impl Args {
             _ if !self.witnesses.is_empty() => {
                 self.witnesses.iter().map(named).collect::<Result<_>>()?
             }
-            [] if WitnessQuorum::of(newcomers.len()).max_faulty() > 0 => newcomers.clone(),
-            [] => bail!(
-                "{} witnesses are confirmed, too few for one to fail. Confirm more, or name them with --witnesses",
-                newcomers.len()
-            ),
+            [] => newcomers.clone(),
             [panel] => panel.clone(),
             _ => bail!("the other reaches differ in their witnesses: give --witnesses"),
         };
-        if chosen.len() < Blueprint::DEFAULT_WITNESSES.into() {
-            eprintln!(
-                "note: the reach gets {} witnesses. It takes {} to bear two that lie or are restored",
-                chosen.len(),
-                Blueprint::DEFAULT_WITNESSES
-            );
-        }
+        ensure!(
+            chosen.len() >= Blueprint::DEFAULT_WITNESSES.into(),
+            "the reach would have {} witnesses, but it takes {} to bear one that lies beside one that \
+             has lost its disk. Confirm more, and name them all with --witnesses",
+            chosen.len(),
+            Blueprint::DEFAULT_WITNESSES
+        );
         Ok(chosen.into_iter().map(|it| it.clone().into()).collect())
     }
 }

@@ -12,8 +12,8 @@ use serde_json::Value;
 use crate::rig::{epoch_of, eventually, signal, succeeded};
 use crate::sites::Sites;
 
-const WITNESSES: [&str; 4] = ["w1", "w2", "w3", "w4"];
-const SERVERS: [&str; 5] = ["w1", "w2", "w3", "w4", "relay1"];
+const WITNESSES: [&str; 5] = ["w1", "w2", "w3", "w4", "w5"];
+const SERVERS: [&str; 6] = ["w1", "w2", "w3", "w4", "w5", "relay1"];
 const STATIONS: [&str; 8] =
     ["r01-s01", "r01-s02", "r01-s03", "r02-s01", "r02-s02", "r02-s03", "r01-s04", "r01-s99"];
 
@@ -43,7 +43,7 @@ fn commission_the_first_reach(sites @ Sites { rig, .. }: &Sites) {
     }
     let lines = sites.join(&SERVERS) + &sites.join(&STATIONS[..3]);
     let stranger = rig.ok(&sites.joining("strangers", "r01-s99"));
-    sites.await_log("r01-s99", "4 of 4 witnesses have its application");
+    sites.await_log("r01-s99", "5 of 5 witnesses have its application");
     sites.await_waiting(&[&STATIONS[..3], &WITNESSES].concat());
     rig.refuses(&format!("confirm desk {stranger}"), &["r01-s99 is not waiting"]);
     rig.refuses("confirm desk w1 0000-0000-0000-0000-0000", &["another fingerprint"]);
@@ -175,7 +175,7 @@ fn restore_a_witness(sites @ Sites { rig, .. }: &Sites) {
     sites.join(&["w1"]);
     assert_eq!(sites.get("w1", &old)["signature"], reading["signature"]);
     let stopped = basin_archive::now_ms() / 2000;
-    sites.join(&["w3", "w4"]);
+    sites.join(&["w3", "w4", "w5"]);
     sites.await_warning("w1", "w2");
     sleep(Duration::from_secs(6));
     let status = sites.get("w3", "/v1/reaches/r01/status");

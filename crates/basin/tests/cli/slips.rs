@@ -4,13 +4,20 @@ use crate::rig::{Rig, Stopped, ask, eventually, succeeded};
 use crate::swaps::told;
 
 const ENROL: &str = "enrol desk --authority authority.pub --witnesses localhost:1";
-const CHARTER: &str = "charter desk r01 --stations 3 --yes --witnesses w1";
+const CHARTER: &str = "charter desk r01 --stations 3 --yes --witnesses w1,w11,w12,w13,w14";
 
 fn desk() -> Rig {
     let rig = Rig::empty();
     rig.write("authority.pub", &rig.ok("keygen authority.key"));
     rig.ok(ENROL);
     rig
+}
+
+fn confirm_further_witnesses(rig: &Rig) {
+    for it in 11..=14 {
+        let entry = rig.ok(&format!("keygen w{it}.key --name w{it} --peer localhost:{it}"));
+        rig.write(&format!("desk/confirmed/w{it}.toml"), &entry);
+    }
 }
 
 #[test]
@@ -25,7 +32,8 @@ fn two_witnesses_are_never_given_one_address() {
     (1..=3).for_each(|it| confirm(&format!("r01-s0{it}"), ""));
     (1..=4).for_each(|it| confirm(&format!("w{it}"), &format!("--peer localhost:{it}")));
     confirm("w5", "--peer LocalHost:2");
-    let charter = "charter desk r01 --stations 3 --yes --witnesses w1,w2,w3";
+    confirm_further_witnesses(&rig);
+    let charter = "charter desk r01 --stations 3 --yes --witnesses w1,w2,w3,w11";
     rig.refuses(&format!("{charter},w5"), &["w2", "w5", "the same address"]);
     assert!(told(&rig, &format!("{charter},w4")).contains("an odd number of stations"));
     let swap = "order swap --charter desk/r01.toml --in desk/confirmed/w5.toml --authority authority.key order";
@@ -102,8 +110,20 @@ fn chartered() -> Rig {
         let entry = rig.ok(&format!("keygen {name}.key --name {name} {options}"));
         rig.write(&format!("desk/confirmed/{name}.toml"), &entry);
     }
+    confirm_further_witnesses(&rig);
     rig.ok(CHARTER);
     rig
+}
+
+#[test]
+fn a_new_charter_needs_five_witnesses() {
+    let rig = chartered();
+    std::fs::remove_file(rig.path("desk/r01.toml")).unwrap();
+    let charter = "charter desk r01 --stations 3 --yes";
+    rig.refuses(&format!("{charter} --witnesses w1"), &["would have 1 witnesses", "takes 5"]);
+    std::fs::remove_file(rig.path("desk/confirmed/w14.toml")).unwrap();
+    rig.refuses(charter, &["would have 4 witnesses", "takes 5"]);
+    assert!(!rig.path("desk/r01.toml").exists());
 }
 
 #[test]
@@ -201,7 +221,7 @@ fn a_founding_witness_that_is_given_its_reach_late_gets_a_mark_unless_it_was_rei
             &rig.ok(&format!("keygen {name}.key --name {name}")),
         );
     }
-    rig.ok("charter desk r02 --stations 3 --yes --witnesses w1,w2");
+    rig.ok("charter desk r02 --stations 3 --yes --witnesses w1,w2,w11,w12,w13");
     rig.ok("enrol desk");
     assert_eq!([join("site"), join("restored")], [true, false]);
     succeeded(rig.shell("rm -f site/*r02*"));
