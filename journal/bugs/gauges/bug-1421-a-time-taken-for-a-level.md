@@ -1,0 +1,11 @@
+# Bug 1421: a row that is torn before its level gives the next row's time as a level
+
+**Found by** an independent test of the fixes to warnings and gauges.
+
+**How it showed.** The header was `seconds,level_mm,note`, and the notes were empty or left out. The power failed after a row's first comma, and the next row followed on that line. The station gave 1,799,582,301 mm. With seconds counted from a recent start it gave 7,995 mm, which `valid` does not stop. The release does the same.
+
+**Cause.** `time_ms` in `sensor/logger.rs` doubts a row that is too wide only if its level has three digits at most.
+
+**Fix.** Open. Also leave it out if its level could be the time of the next row.
+
+**Test.** `test_known_issue_a_row_that_is_torn_before_its_level_gives_no_false_one`, in `interop/test_gauge_mishaps.py`.

@@ -1,0 +1,11 @@
+# Bug 1426: `calibrate fit` writes a wrong table from a flood's rise
+
+**Found by** an independent test of the fixes to warnings and gauges.
+
+**How it showed.** The river was still for two hours, rose by 2 m in two, and was still for two more. Newcomers with lags of 300 and 600 s got tables that were 131 and 315 mm off, with a `STEADY_MM` of 8 and 13, and no warning. Before the fix of bug 1261 the lags were found, and the tables were 46 and 21 mm off.
+
+**Cause.** `best_lag` in `operate/calibrate/curve.rs` seeks no lag unless the river turns. The table's bends then take up the lag, so the residuals hide it.
+
+**Fix.** Open. Without a turn, refuse a table that a possible lag would put too far off, or fit only the steady samples.
+
+**Test.** `test_known_issue_a_rise_gives_no_wrong_table_of_a_gauge_with_a_lag`, in `interop/test_fit_of_a_rise.py`.
