@@ -23,7 +23,7 @@ class Joined:
         self.addresses: dict[str, str] = {}
 
     def attempt(self, *words: object) -> subprocess.CompletedProcess:
-        argv = [BASIN, *map(str, words)]
+        argv = [str(BASIN), *map(str, words)]
         return subprocess.run(argv, cwd=self.directory, capture_output=True, text=True, timeout=200)
 
     def run(self, *words: object) -> str:
