@@ -1,0 +1,11 @@
+# Bug 1465: a closing after the new package passed the upgrade's guard
+
+**Found by** an independent test of the fixes to orders and closed reaches.
+
+**How it showed.** The witnesses of format 12 had the new package and were ready. Then a reach was closed, and two witnesses were replaced. The order for format 13 was enacted, only the two newcomers changed, and the open reach stopped, as in bug 1040. The runbook's step 2 prevents it, but its promise that `the order waits` does not hold.
+
+**Cause.** The guard is in the new program's `basin check`. A witness of format 12 that has been told `ready` asks again only after five minutes. So the order must come within five minutes of the closing's enactment, which makes this rare.
+
+**Fix.** Open. Format 12 cannot be changed. Let the runbook's step 2 say to wait five minutes after any closing.
+
+**Tests.** `test_known_issue_the_order_waits_for_witnesses_of_a_reach_closed_since`, which needs the earlier program in `FORMAT_12`.
