@@ -48,4 +48,4 @@ The bits travel in the field in which a witness vouches for its history, so the 
 | The waits of a resize | 3 of 72 that draw shrinks |
 
 The first version drew evenly from all kinds of step, and never lost the key in 48 scenes without the fix. That takes the loss of exactly the leavers of a deep shrink. So each scene now has a theme, and half of the floods take the plan's leavers first.
-With the fixes, 240 scenes of the first version passed, and 120 of the present one. The scenes have no liars, and lose no station while a resize is under way (bug 1012).
+With the fixes, 240 scenes of the first version passed, and 120 of the present one. The scenes have no liars, and lose no station while a resize is under way. [Scenes of their own](rebuilding-a-dropped-seat.md) do that.

@@ -1,14 +1,13 @@
-# Bug 1012: leavers that are lost just after a shrink can take the key along (open)
+# Bug 1012: leavers that were lost just after a shrink took the key along
 
 **Found by** a reading of the fix for bug 1000.
 
 **How it showed.** Six stations shrank to three, and all six were destroyed before the new sharing was made. Three seats could be rebuilt, and the old sharing takes four shares.
 
-**Cause.** An heir inherits by its seat, and a dropped seat is in no later roster. The window lasts from the leavers' last words, which count for three epochs, until the new sharing is confirmed.
+**Cause.** An heir inherits by its seat, and a dropped seat was in no later roster. The witnesses still held the parts of its share, and no order could name them.
 
-**Why it is open.** No wait closes it, since a shrink below the old threshold always needs leavers to deal. Two cures were thought through, and neither was built.
+**Fix.** A `rebuild` row may name a dropped station. Its seat comes back at the end of the roster, with the heir in it ([the options](../../keys/rebuilding-a-dropped-seat.md)).
 
-- Leave a dropped share to a station that stays. That station then knows two shares of one sharing, which lowers the number of liars that the old size bears.
-- Put the dropped seat back as a vacancy, and rebuild that. This is a growth without a sharing, which `resize_model.rs` does not cover. It looks sound, and is the one to model.
+**Tests.** `tests/orders/reseating.rs`, `reseat_model.rs`, and `a_dropped_seat_is_rebuilt_only_while_its_share_is_needed`.
 
-**Tests.** `known_issue_the_key_outlives_leavers_that_are_lost_between_a_shrink_and_its_sharing`.
+**Cost.** One more kind of change in a roster's proof. The reach is dark until the rebuild, and is then larger than ordered, until a second shrink.

@@ -72,8 +72,7 @@ impl Scene {
     fn rebuild(&mut self, roster: &Roster, lost: NodeId) -> Change {
         let ((incoming, gauge), world) = (self.newcomer(roster), &self.world);
         let outgoing = world.node(lost).member.key;
-        let swap = Change::SwapStation { outgoing, incoming: incoming.clone() };
-        let heir = (swap.seat_in(world.roster()).unwrap(), &incoming.key);
+        let heir = (&outgoing, &incoming.key);
         let blank = world.log().unwrap().blank_bequest();
         let bequest = blank.filled_in(&world.rosters, heir, &[&world.authority]);
         Change::SwapCalibrated { outgoing, incoming, gauge: gauge.into(), bequest }

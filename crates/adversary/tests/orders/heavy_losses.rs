@@ -1,4 +1,4 @@
-//! A rebuild meets liars, lost witnesses, or a shrink (K9).
+//! A rebuild meets liars or lost witnesses (K9).
 
 use basin_adversary::sim::Plan;
 
@@ -57,21 +57,6 @@ fn o12_a_reach_that_has_lost_two_witnesses_and_its_stations_is_recovered_and_the
         world.run_epochs(6);
         assert_eq!(world.node(11).outcome(signed), world.node(6).outcome(signed));
     }
-}
-
-/// The three seats that stay can be rebuilt, but the old sharing takes four shares.
-#[test]
-#[should_panic(expected = "it signs nothing")]
-fn known_issue_the_key_outlives_leavers_that_are_lost_between_a_shrink_and_its_sharing() {
-    let mut world = World::signing(Plan::of(6, 5));
-    world.run_epochs(3);
-    let shrink = guarded(world.resize(&[0, 1, 2], 0).0);
-    send(&mut world, vec![shrink]);
-    world.await_enactment();
-    (0..6).for_each(|id| world.crash(id));
-    world.run_epochs(2);
-    let steps = rebuild(&mut world, 3..6);
-    assert_signs_again(&mut world, steps);
 }
 
 #[test]

@@ -15,6 +15,7 @@ mod leavers;
 mod lists;
 mod old_keys;
 mod rebuilding;
+mod reseating;
 mod resizing;
 mod spoilers;
 mod witnesses;

@@ -25,10 +25,14 @@ fn flood(stations: usize, witnesses: usize, lost: Range<NodeId>) -> World {
 /// With an heir that starts at once. `former` is an earlier key of the authority.
 pub fn rebuild_with(world: &mut World, lost: NodeId, former: Option<&Identity>) -> Step {
     let Change::SwapStation { outgoing, incoming } = swap(world, lost) else { unreachable!() };
-    let heir = (world.roster().station_seat(&outgoing).unwrap(), &incoming.key);
+    let heir = (&outgoing, &incoming.key);
     let keys = Vec::from_iter([&world.authority].into_iter().chain(former));
     let bequest = world.log().unwrap().blank_bequest().filled_in(&world.rosters, heir, &keys);
-    Change::SwapCalibrated { outgoing, incoming, gauge: Box::default(), bequest }.into()
+    let gauge = Box::default();
+    match world.rosters.is_dropped(&outgoing) {
+        true => Change::Reseat { outgoing, incoming, gauge, bequest }.into(),
+        false => Change::SwapCalibrated { outgoing, incoming, gauge, bequest }.into(),
+    }
 }
 
 pub fn rebuild(world: &mut World, lost: Range<NodeId>) -> Vec<Step> {
@@ -36,7 +40,7 @@ pub fn rebuild(world: &mut World, lost: Range<NodeId>) -> Vec<Step> {
 }
 
 /// The witnesses adopt the list only once they have missed a station for a minute.
-fn hand_in(world: &mut World, steps: Vec<Step>) {
+pub fn hand_in(world: &mut World, steps: Vec<Step>) {
     let list = world.sign_list(steps, BTreeSet::new(), 60 * MINUTE_MS);
     world.hand_in(&Order::List(list.clone()));
     let is_adopted = |it: &World| it.log().unwrap().orders.number == list.statement.number;
@@ -238,7 +242,11 @@ fn k9_a_new_authority_gets_a_new_sharing_and_until_then_needs_the_former_key() {
         (0..6).filter(|_| has_reshared).for_each(|id| world.crash(id));
         let blank = world.log().unwrap().blank_bequest();
         let needless = if has_reshared { &former } else { &world.authority };
-        assert!(blank.filled_in(&world.rosters, (0, &former.key()), &[needless]).is_empty());
+        assert!(
+            blank
+                .filled_in(&world.rosters, (&world.node(0).member.key, &former.key()), &[needless])
+                .is_empty()
+        );
         let former = (!has_reshared).then_some(&former);
         let steps = (0..6).map(|id| rebuild_with(&mut world, id, former)).collect();
         assert_is_rebuilt(&mut world, steps);

@@ -68,6 +68,8 @@ pub fn joined(
                 for (station, gauge) in &mut resize.joining {
                     *gauge = take_gauge(station).unwrap_or_default();
                 }
+            } else if let Change::Reseat { incoming, gauge, .. } = change {
+                **gauge = take_gauge(incoming).unwrap_or_default();
             } else if let Some((&outgoing, incoming)) = change.swap()
                 && let Some(gauge) = take_gauge(incoming)
             {
@@ -122,7 +124,7 @@ fn fits(Step { change, conditions }: &Step, datum: Option<&Datum>) -> bool {
     let fits = |it: &Gauge| it.table.is_none() || Datum::are_same(it.datum.as_ref(), datum);
     match change {
         Change::Recalibrate(it) => conditions.premise.iter().all(|premise| premise.fits(it, datum)),
-        Change::SwapCalibrated { gauge, .. } => fits(gauge),
+        Change::SwapCalibrated { gauge, .. } | Change::Reseat { gauge, .. } => fits(gauge),
         Change::Resize(resize) => resize.joining.iter().all(|(_, it)| fits(it)),
         _ => true,
     }
@@ -171,6 +173,14 @@ fn parts(change: &Change) -> Vec<Change> {
                 false => Change::SwapCalibrated { outgoing, incoming, gauge, bequest },
             };
             [swap].into_iter().chain(calibration).collect()
+        }
+        Change::Reseat { outgoing, incoming, gauge, bequest } => {
+            let calibration = (*gauge != Gauge::default()).then(|| gauge.of(incoming.key).into());
+            let (gauge, bequest) = (Box::default(), Bequest::blank(bequest.sharings()));
+            [Change::Reseat { outgoing, incoming, gauge, bequest }]
+                .into_iter()
+                .chain(calibration)
+                .collect()
         }
         Change::Resize(mut resize) => {
             let gauges =

@@ -147,7 +147,7 @@ impl Drafter<'_> {
         }
         let resizes = self.resize(request)?;
         ensure!(!resizes || named.is_empty(), "{NEEDLESS_WITHOUT}");
-        let changes = self.changes(&request.action)?;
+        let changes = self.changes(request)?;
         ensure!(
             self.standing.has_key || (changes.is_empty() && !resizes),
             "{reach} has not made its key yet. Finish the founding, with `basin found` if need \
@@ -156,7 +156,7 @@ impl Drafter<'_> {
         for mut change in changes {
             if request.is_a_rebuild {
                 let (lost, heir) = change.swap().context("only a station's seat is rebuilt")?;
-                change = rebuilding::change(self.standing, *lost, heir.clone())?;
+                change = rebuilding::change(self.register, self.standing, *lost, heir.clone())?;
             }
             let step = Step { conditions: conditions(&change, request, &named)?, change };
             // Of two rows that give one value, the later holds.
@@ -198,10 +198,12 @@ impl Drafter<'_> {
         Ok(true)
     }
 
-    fn changes(&self, action: &Action) -> Result<Vec<Change>> {
+    fn changes(&self, request: &Request) -> Result<Vec<Change>> {
         let register = self.register;
-        Ok(match action {
-            Action::Swap { outgoing, incoming } => self.swap(outgoing, incoming)?,
+        Ok(match &request.action {
+            Action::Swap { outgoing, incoming } => {
+                self.swap(outgoing, incoming, request.is_a_rebuild)?
+            }
             Action::Vacate(name) => Vec::from_iter(self.leaving(name, false)?.map(Change::Vacate)),
             Action::RemoveWitness(name) => {
                 Vec::from_iter(self.leaving(name, true)?.map(Change::RemoveWitness))
@@ -247,7 +249,7 @@ impl Drafter<'_> {
         })
     }
 
-    fn swap(&self, outgoing: &str, newcomer: &Newcomer) -> Result<Vec<Change>> {
+    fn swap(&self, outgoing: &str, newcomer: &Newcomer, is_a_rebuild: bool) -> Result<Vec<Change>> {
         let (register, incoming) = (self.register, newcomer.name());
         ensure!(outgoing != incoming, "{incoming} cannot take its own place");
         let unknown = || format!("{outgoing} is not in the roster of {}", register.reach());
@@ -264,7 +266,9 @@ impl Drafter<'_> {
                 return Ok(Vec::new());
             }
             ensure!(
-                is_seated || register.newest().station_seat(&leaver.vacated()).is_some(),
+                is_seated
+                    || register.newest().station_seat(&leaver.vacated()).is_some()
+                    || (is_a_rebuild && register.rosters().is_dropped(&leaver)),
                 unknown()
             );
             ensure!(!has_joined, "{incoming} is already in the roster");

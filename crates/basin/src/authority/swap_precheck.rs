@@ -132,7 +132,7 @@ pub async fn check_shares(
     requests: &[Request],
 ) -> Result<()> {
     let (draft, mut standing) = (draft(register, standing, requests, 0)?, standing.clone());
-    let (reach, roster, steps) = (register.reach(), register.newest(), &draft.list.steps);
+    let (reach, rosters, steps) = (register.reach(), register.rosters(), &draft.list.steps);
     let swaps = draft
         .fresh
         .iter()
@@ -145,15 +145,15 @@ pub async fn check_shares(
     // A station that has not confirmed the newest sharing may still deal from an older one.
     standing.absent.clear();
     standing.name_the_unheard(register).await;
-    let (at_hand, needed) =
-        standing.state.shares_at_hand(register.rosters(), |sharing, seat, dealer| {
-            let is_left = |it: &Bequest| it.sharings().any(|it| it == sharing.keep());
-            let seat = register.rosters().follow_seat(seat, sharing.generation, roster.generation);
-            let mut of_the_seat =
-                steps.iter().filter(|it| seat.is_some() && it.change.seat_in(&roster) == seat);
-            of_the_seat.any(|it| it.change.bequest().is_some_and(is_left))
-                || (standing.linked.contains(dealer) && !standing.absent.contains(dealer))
+    let (at_hand, needed) = standing.state.shares_at_hand(rosters, |sharing, seat, dealer| {
+        let is_left = |it: &Bequest| it.sharings().any(|it| it == sharing.keep());
+        let mut of_the_seat = steps.iter().filter(|it| {
+            let lost = it.change.lost_station(rosters);
+            lost.and_then(|it| rosters.holder_of(sharing.keep(), it)).is_some_and(|it| it.0 == seat)
         });
+        of_the_seat.any(|it| it.change.bequest().is_some_and(is_left))
+            || (standing.linked.contains(dealer) && !standing.absent.contains(dealer))
+    });
 
     if at_hand < needed {
         let lack =

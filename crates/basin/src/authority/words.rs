@@ -37,6 +37,13 @@ pub fn change(register: &Register, list: &List, change: &Change) -> String {
             Some(_) => format!("rebuild the seat of {} with {}", name(outgoing), incoming.name),
             None => format!("swap {} for {}", name(outgoing), incoming.name),
         },
+        Change::Reseat { outgoing, incoming, .. } => {
+            format!(
+                "bring back the dropped seat of {}, and rebuild it with {}",
+                name(outgoing),
+                incoming.name
+            )
+        }
         Change::Vacate(station) => format!("vacate the seat of {}", name(station)),
         Change::AddWitness(witness) => {
             format!("add the witness {} at {}", witness.name, place(&witness.peer, &witness.http))
@@ -109,7 +116,7 @@ fn particulars(
             lines
                 .extend(calibrations::particulars(calibration, |key| names(register, list, [key])));
         }
-        Change::SwapCalibrated { incoming, gauge, .. } => {
+        Change::SwapCalibrated { incoming, gauge, .. } | Change::Reseat { incoming, gauge, .. } => {
             lines.extend(calibrations::particulars(&gauge.of(incoming.key), |_| {
                 incoming.name.clone()
             }));
@@ -132,6 +139,9 @@ Change::Vacate(_) => {
         conditions.expires_ms.map(|it| format!("this step is good until {}", show::time(it))),
     );
     lines.extend(of_a_rebuild(register, list, change));
+    if let Change::Reseat { .. } = change {
+        lines.push("the reach grows by one seat. YOU VOUCH that fewer than half of its stations lie, before this step and after it".into());
+    }
     if conditions.is_guarded {
         lines.push(
             "YOU VOUCH that the leaver's disk is locked away until the old shares are erased, and then destroyed".into(),
@@ -159,8 +169,11 @@ Change::Vacate(_) => {
 
 /// What the signer vouches for, if this change is a rebuild.
 fn of_a_rebuild(register: &Register, list: &List, change: &Change) -> Option<String> {
-    let (bequest, roster) = (change.bequest()?, register.newest());
-    let holders = change.seat_in(&roster).map(|it| bequest.holders(register.rosters(), it));
+    let (bequest, rosters) = (change.bequest()?, register.rosters());
+    let holders = change.lost_station(rosters).map(|it| bequest.holders(rosters, it));
+    // The sharings may be of several sizes, and the key is as weak as the smallest.
+    let sizes = bequest.sharings().filter_map(|it| rosters.get(it.generation));
+    let roster = sizes.min_by_key(|it| it.stations.len()).unwrap_or(rosters.newest());
     let holders = BTreeSet::from_iter(holders.into_iter().flatten());
     Some(format!(
         "it is given the share of {}. YOU ACCEPT that {} lost disks, or {} beside the liars, are the key for ever",

@@ -68,3 +68,34 @@ fn k9_a_reach_that_has_lost_its_stations_and_two_witnesses_is_recovered_and_then
     rig.write("reading.json", &rig.reading_after("relay1", last + 12).to_string());
     rig.ok("verify --key key.pem reading.json");
 }
+
+#[test]
+fn k9_a_reach_that_is_lost_just_after_a_shrink_is_rebuilt_with_a_dropped_seat() {
+    let rig = Rig::signing("--reaches 1 --stations 6 --witnesses 5 --relays 1 --period-ms 2000");
+    rig.write("key.pem", &rig.get("w1", "/v1/reaches/r01/key.pem").unwrap());
+    await_every_confirmation(&rig);
+    let seats =
+        || Some(rig.get_json("w1", "/v1/reaches/r01/roster")?["stations"].as_array()?.len());
+    rig.write("shrink.csv", "out,in\nr01-s01,\nr01-s02,\nr01-s03,\n");
+    let mut shrink = rig.basin("swap b --list shrink.csv --lower-threshold").spawn().unwrap();
+    // No share is erased before the roster's date, which is over a period away.
+    eventually("the shrink", || {
+        rig.read("b/nodes/w1/log").contains("roster 1 holds").then_some(())
+    });
+    (1..=6).for_each(|it| rig.kill(&format!("r01-s0{it}")));
+    shrink.kill().unwrap();
+    shrink.wait().unwrap();
+    eventually("its date", || (seats()? == 3).then_some(()));
+    let last = epoch_of(&rig.reading_after("w1", 0));
+
+    let rows = (3..=6).map(|it| format!("rebuild,r01-s0{it},r01-s1{it},despite-lost-disk\n"));
+    rig.write("today.csv", &format!("action,out,in,value\n{}", String::from_iter(rows)));
+    rig.ok("plan b today.csv -o today.plan");
+    let shown = rig.ok("order sign today.plan -o today.orders --authority b/authority.key --yes");
+    assert!(shown.contains("bring back the dropped seat of r01-s03"), "{shown}");
+    assert!(shown.contains("it is given the share of r01-s03. YOU ACCEPT"), "{shown}");
+    rig.ok("order send today.orders --dir b");
+    rig.write("reading.json", &rig.reading_after("relay1", last + 12).to_string());
+    rig.ok("verify --key key.pem reading.json");
+    assert_eq!(seats(), Some(4));
+}

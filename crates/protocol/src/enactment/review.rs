@@ -124,6 +124,14 @@ impl Review<'_> {
     }
 
     pub(super) fn next_roster(&self, step: &Step) -> Result<Roster, BadRoster> {
+        // The authority has shrunk the reach, so a dropped seat comes back only for its share's sake (K9).
+        if let Change::Reseat { .. } = step.change {
+            let lost = step.change.lost_station(self.rosters).ok_or(BadRoster::NoSuchMember)?;
+            let mut sharings = self.log.bequeathed(step);
+            if !sharings.any(|it| self.rosters.holder_of(it.keep(), lost).is_some()) {
+                return Err(BadRoster::ShareIsErased);
+            }
+        }
         step.apply(self.rosters.newest(), self.date_of(step), |it| {
             self.rosters.last_listing(it).is_some()
         })
@@ -207,7 +215,7 @@ impl Review<'_> {
         wait_unless(heard.is_empty(), || Wait::Silence(heard))?;
         match &step.change {
             // K9: no sharing or erasure can be waited for, and the operator has accepted the lost disk.
-            Change::SwapCalibrated { incoming, .. }
+            Change::SwapCalibrated { incoming, .. } | Change::Reseat { incoming, .. }
                 if self.log.bequeathed(step).next().is_some() =>
             {
                 self.judge_newcomer(incoming)?;

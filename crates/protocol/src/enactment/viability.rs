@@ -9,7 +9,7 @@ use crate::orders::{Ready, Step, Wait, silenced};
 use crate::roster::Change;
 
 impl Review<'_> {
-    /// A dropped seat cannot be rebuilt. So a resize with too few dealers could lose the key for good.
+    /// With too few dealers the new size would get no sharing, and only a rebuild could end that.
     pub(super) fn judge_shares(&self) -> Result<(), Wait> {
         let (at_hand, needed) = self.state.shares_at_hand(self.rosters, |sharing, seat, dealer| {
             self.word_of(dealer).is_some_and(Ready::has_a_share)

@@ -106,12 +106,10 @@ impl Log {
 
     /// The stations that this step calls lost, and that this witness has heard lately.
     pub fn heard_of_the_lost(&self, rosters: &Rosters, step: &Step) -> Vec<NodeKey> {
-        let roster = rosters.newest();
-        let Some(seat) = step.change.bequest().and(step.change.seat_in(roster)) else {
-            return Vec::new();
-        };
-        let holders = self.bequeathed(step).filter_map(|it| rosters.holder_of(it.keep(), seat));
-        let mut lost = Vec::from_iter(holders.map(|(_, it)| it).chain(roster.station_key(seat)));
+        let Some(named) = step.change.lost_station(rosters) else { return Vec::new() };
+        let holders = self.bequeathed(step).filter_map(|it| rosters.holder_of(it.keep(), named));
+        let seated = rosters.newest().station_seat(named).map(|_| *named);
+        let mut lost = Vec::from_iter(holders.map(|(_, it)| it).chain(seated));
         lost.retain(|it| !it.is_vacant() && !self.is_silent_for(it, LOST_EPOCHS));
         lost.dedup();
         lost
@@ -125,7 +123,7 @@ impl Log {
             let mut steps = list.steps.iter().filter(|it| now_ms < list.expiry_ms(it));
             steps.any(|it| {
                 self.bequeathed(it).next().is_some()
-                    && it.change.seat_in(rosters.newest()).is_some()
+                    && it.change.lost_station(rosters).is_some()
                     && self.heard_of_the_lost(rosters, it).is_empty()
             })
         })
@@ -140,7 +138,7 @@ impl Log {
         }
         let list = self.live_list(rosters, roster.schedule.tick_ms(epoch));
         let mut steps = list.into_iter().flat_map(|it| &it.statement.steps);
-        let has_more = steps.any(|it| it.change.bequest().and(it.change.seat_in(roster)).is_some());
+        let has_more = steps.any(|it| it.change.lost_station(rosters).is_some());
         let end = roster.from_epoch + if has_more { NEXT_HEIR_EPOCHS } else { 0 };
         let mut recent = epoch.saturating_sub(LOST_EPOCHS)..epoch;
         epoch < end && recent.all(|it| ledger.signed_mm(it).is_none())

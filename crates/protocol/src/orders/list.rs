@@ -82,6 +82,12 @@ impl List {
         self.check_form()?;
         let (mut roster, mut joined) = (Roster::clone(rosters.newest()), BTreeSet::new());
         for (index, step) in self.steps.iter().enumerate() {
+            if let Change::Reseat { outgoing, .. } = &step.change {
+                let mut earlier = self.steps[..index].iter().filter_map(|it| it.change.swap());
+                if !rosters.is_dropped(outgoing) || earlier.any(|(it, _)| it == outgoing) {
+                    return Err(BadList::Step { index, why: BadRoster::NoSuchMember });
+                }
+            }
             let was_listed = |key: &_| joined.contains(key) || rosters.last_listing(key).is_some();
             let next = step.apply(&roster, roster.from_epoch.saturating_add(1), was_listed);
             roster = next.map_err(|why| BadList::Step { index, why })?;

@@ -101,6 +101,14 @@ pub enum Change {
     Resize(Box<Resize>),
     /// The reach ends with the epoch before this roster's date (O16).
     Close,
+    /// The rebuild of a seat that a resize has dropped, while its share is still needed. The seat comes
+    /// back at the end of the roster, with an heir in it (K9).
+    Reseat {
+        outgoing: NodeKey,
+        incoming: Member,
+        gauge: Box<Gauge>,
+        bequest: Bequest,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -189,6 +197,8 @@ pub enum BadRoster {
     OtherSize { ordered: usize, made: usize },
     #[error("the reach is closed, and that cannot be undone")]
     Closed,
+    #[error("the share of that dropped seat is no longer needed")]
+    ShareIsErased,
 }
 
 /// What every roster must satisfy, the charter included.
@@ -248,7 +258,8 @@ impl Change {
     pub fn swap(&self) -> Option<(&NodeKey, &Member)> {
         match self {
             Self::SwapStation { outgoing, incoming }
-            | Self::SwapCalibrated { outgoing, incoming, .. } => Some((outgoing, incoming)),
+            | Self::SwapCalibrated { outgoing, incoming, .. }
+            | Self::Reseat { outgoing, incoming, .. } => Some((outgoing, incoming)),
             _ => None,
         }
     }
@@ -299,6 +310,13 @@ impl Change {
                 if let Some(bequest) = self.bequest() {
                     next.annex.rebuilt = Some((next.generation, Digest::of("bequest", bequest).0));
                 }
+            }
+            Self::Reseat { outgoing, incoming, gauge, bequest } => {
+                next.stations.push(Arc::new(incoming.clone()));
+                gauge.write_into(incoming, &mut next)?;
+                // No other line of the roster says whose seat it was.
+                let digest = Digest::of("reseat", &(outgoing, bequest));
+                next.annex.rebuilt = Some((next.generation, digest.0));
             }
             Self::Vacate(station) => {
                 let seat =

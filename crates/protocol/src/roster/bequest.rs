@@ -9,14 +9,14 @@
 //! sealing key. Each sealing key serves one seat of one sharing, so an heir learns one share, as its
 //! predecessor did. It is no identity, so it cannot be used to fetch parts without an order.
 
-use basin_reading::{NodeKey, Roster};
+use basin_reading::NodeKey;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 use zeroize::Zeroizing;
 
 use super::{Change, Keep, KnownRoster, Rosters};
 use crate::identity::{Identity, wiping_the_stack};
-use crate::seats::{Seat, seat_of};
+use crate::seats::Seat;
 use crate::statement::encode;
 
 /// For each sharing, the sealing key of the seat's parts, encrypted for the heir. A plan leaves
@@ -62,9 +62,9 @@ impl Bequest {
         self.0.iter().map(|(sharing, _)| *sharing)
     }
 
-    /// Those who held this seat of the newest roster in its sharings.
-    pub fn holders(&self, rosters: &Rosters, seat: Seat) -> impl Iterator<Item = NodeKey> {
-        self.sharings().filter_map(move |it| Some(rosters.holder_of(it, seat)?.1))
+    /// Those who held this station's seat in its sharings.
+    pub fn holders(&self, rosters: &Rosters, lost: &NodeKey) -> impl Iterator<Item = NodeKey> {
+        self.sharings().filter_map(move |it| Some(rosters.holder_of(it, lost)?.1))
     }
 
     /// Fills in the keys for this heir. `authorities` are the present one, and then any former ones
@@ -73,13 +73,13 @@ impl Bequest {
     pub fn filled_in(
         &self,
         rosters: &Rosters,
-        (seat, heir): (Seat, &NodeKey),
+        (lost, heir): (&NodeKey, &NodeKey),
         authorities: &[&Identity],
     ) -> Self {
         let fill = |sharing: Keep| {
             let roster = rosters.get(sharing.generation)?;
             let authority = authorities.iter().find(|it| it.key() == roster.settings.authority)?;
-            let (seat, holder) = rosters.holder_of(sharing, seat)?;
+            let (seat, holder) = rosters.holder_of(sharing, lost)?;
             let key = sealing_key(authority, &holder, sharing);
             Some((sharing, *mask(&key, authorities.first()?, heir, (sharing, seat))))
         };
@@ -105,15 +105,22 @@ impl Inheritance {
 impl Change {
     /// `None` unless it is a rebuild.
     pub fn bequest(&self) -> Option<&Bequest> {
-        let Self::SwapCalibrated { bequest, .. } = self else { return None };
+        let (Self::SwapCalibrated { bequest, .. } | Self::Reseat { bequest, .. }) = self else {
+            return None;
+        };
         (!bequest.is_empty()).then_some(bequest)
     }
 
-    /// The seat that this swap fills, which may be vacant.
-    pub fn seat_in(&self, roster: &Roster) -> Option<Seat> {
-        let (outgoing, _) = self.swap()?;
-        seat_of(&roster.stations, outgoing)
-            .or_else(|| seat_of(&roster.stations, &outgoing.vacated()))
+    /// The station whose seat this rebuild is for, while that seat is still to be filled.
+    pub fn lost_station(&self, rosters: &Rosters) -> Option<&NodeKey> {
+        let (lost, _) = self.bequest().and(self.swap())?;
+        let is_open = match self {
+            Self::Reseat { .. } => rosters.is_dropped(lost),
+            _ => {
+                [*lost, lost.vacated()].iter().any(|it| rosters.newest().station_seat(it).is_some())
+            }
+        };
+        is_open.then_some(lost)
     }
 }
 
@@ -124,9 +131,10 @@ impl KnownRoster {
 }
 
 impl Rosters {
-    /// Where this seat of the newest roster was in the sharing's roster, and who held it there.
-    pub fn holder_of(&self, sharing: Keep, seat: Seat) -> Option<(Seat, NodeKey)> {
-        let seat = self.follow_seat(seat, self.newest().generation, sharing.generation)?;
+    /// Where this station's last seat was in the sharing's roster, and who held it there.
+    pub fn holder_of(&self, sharing: Keep, station: &NodeKey) -> Option<(Seat, NodeKey)> {
+        let (generation, seat) = self.last_seat(station)?;
+        let seat = self.follow_seat(seat, generation, sharing.generation)?;
         Some((seat, self.get(sharing.generation)?.station_key(seat)?))
     }
 

@@ -14,7 +14,7 @@ use basin_reading::{Member, NodeKey, Roster};
 use serde::{Deserialize, Serialize};
 
 use super::{BadRoster, Change, Gauge, KnownRoster, Rosters};
-use crate::seats::Seat;
+use crate::seats::{Seat, Seats};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Resize {
@@ -55,23 +55,57 @@ impl Change {
 }
 
 impl KnownRoster {
+    /// Whether it may have another size than the roster before.
     pub fn is_a_resize(&self) -> bool {
-        self.amendment.as_ref().is_some_and(|it| it.change.resize().is_some())
+        let change = self.amendment.as_ref().map(|it| &it.change);
+        matches!(change, Some(Change::Resize(_) | Change::Reseat { .. }))
+    }
+
+    /// The seat that this roster brings back, if this station or vacancy was dropped with it.
+    fn returned_seat(&self, dropped: NodeKey) -> Option<Seat> {
+        let Change::Reseat { outgoing, incoming, .. } = &self.amendment.as_ref()?.change else {
+            return None;
+        };
+        self.station_seat(&incoming.key)
+            .filter(|_| [*outgoing, outgoing.vacated()].contains(&dropped))
     }
 }
 
 impl Rosters {
     /// Where a seat of the roster `from` is in the roster `to`, which may be the earlier one. Swaps do not
-    /// move a seat. `None` if it has been added or dropped in between.
+    /// move a seat. `None` if it has been added in between, or dropped and not brought back.
     pub fn follow_seat(&self, seat: Seat, from: u64, to: u64) -> Option<Seat> {
-        let between = self.since(from.min(to)).get(..=usize::try_from(from.abs_diff(to)).ok()?)?;
-        let mut resizes = between.windows(2).filter(|it| it[1].is_a_resize());
-        let cross = |seat, one: &KnownRoster, other: &KnownRoster| {
-            other.station_seat(&one.station_key(seat)?)
-        };
-        match from <= to {
-            true => resizes.try_fold(seat, |seat, it| cross(seat, &it[0], &it[1])),
-            false => resizes.try_rfold(seat, |seat, it| cross(seat, &it[1], &it[0])),
+        if to < from {
+            let seats = Seats::all(self.get(to)?.stations.len());
+            return seats.iter().find(|it| self.follow_seat(*it, to, from) == Some(seat));
         }
+        let between = self.since(from).get(..=usize::try_from(to - from).ok()?)?;
+        // The seat, or else the key that was in it when it was dropped.
+        let mut place: Result<Seat, NodeKey> = Ok(seat);
+        for pair in between.windows(2).filter(|it| it[1].is_a_resize()) {
+            place = match place {
+                Ok(seat) => {
+                    pair[0].station_key(seat).map(|it| pair[1].station_seat(&it).ok_or(it))?
+                }
+                Err(dropped) => pair[1].returned_seat(dropped).ok_or(dropped),
+            };
+        }
+        place.ok()
+    }
+
+    /// The last roster that seats this station or its vacancy, and that seat.
+    pub(super) fn last_seat(&self, station: &NodeKey) -> Option<(u64, Seat)> {
+        self.since(0).iter().rev().find_map(|it| {
+            let seat = it.station_seat(station).or_else(|| it.station_seat(&station.vacated()))?;
+            Some((it.generation, seat))
+        })
+    }
+
+    /// Whether a resize has dropped this station's seat, and no heir has brought it back.
+    pub fn is_dropped(&self, station: &NodeKey) -> bool {
+        self.last_seat(station).is_some_and(|(generation, seat)| {
+            self.get(generation + 1).is_some_and(|it| it.is_a_resize())
+                && self.follow_seat(seat, generation, self.newest().generation).is_none()
+        })
     }
 }

@@ -385,3 +385,27 @@ fn o15_added_stations_bring_their_tables_in_one_step_that_follows_the_swaps() {
 }
 
 mod datums;
+
+#[test]
+fn a_dropped_seat_is_rebuilt_only_while_its_share_is_needed() {
+    let leaving = [member(1).key, member(2).key].into();
+    let shrink = basin_protocol::roster::Resize { leaving, joining: Vec::new(), stations: 3 };
+    let register = Register::from(amended(Change::Resize(shrink.into())));
+    let plan = |generation, is_a_rebuild, rows: &[(&str, &str)]| {
+        let mut standing = idle();
+        standing.state.sharings.push(sharing(1, generation));
+        standing.state.rebuildable_from = Some(0);
+        let row = |&(out, heir): &_| Request { is_a_rebuild, ..swap(out, heir).into() };
+        let draft = draft(&register, &standing, &Vec::from_iter(rows.iter().map(row)), 1000);
+        draft.map(|it| it.list).map_err(|it| format!("{it:#}"))
+    };
+    let mut list = plan(0, true, &[("s1", "s6"), ("s3", "s7")]).unwrap();
+    rebuilding::fill_in(&register, &mut list, &[&identity(99)]).unwrap();
+    assert!(matches!(changes(&list)[..], [Change::Reseat { .. }, Change::SwapCalibrated { .. }]));
+    assert!(changes(&list).iter().all(|it| it.bequest().unwrap().0[0].1 != [0; 32]));
+    assert_eq!(list.preview(register.rosters()).unwrap().stations.len(), 4);
+
+    assert!(plan(1, true, &[("s1", "s6")]).unwrap_err().contains("no longer needed"));
+    assert!(plan(0, false, &[("s1", "s6")]).unwrap_err().contains("not in the roster"));
+    assert!(plan(0, true, &[("s1", "s6"), ("s1", "s7")]).unwrap_err().contains("no such member"));
+}

@@ -1,0 +1,103 @@
+//! Stations are lost between a shrink and its new sharing, so dropped seats are rebuilt (K9, O15).
+
+use std::ops::Range;
+
+use basin_adversary::sim::Plan;
+use basin_protocol::orders::Wait;
+
+use super::rebuilding::{assert_signs_again, hand_in, rebuild, signs_within};
+use super::*;
+
+/// Drops the first stations, and loses `lost` as soon as that is enacted.
+fn shrunk(stations: usize, dropped: usize, lost: Range<NodeId>) -> World {
+    let mut world = World::signing(Plan::of(stations, 5));
+    world.run_epochs(3);
+    let shrink = guarded(world.resize(&Vec::from_iter(0..dropped), 0).0);
+    send(&mut world, vec![shrink]);
+    world.await_enactment();
+    lost.for_each(|id| world.crash(id));
+    world.run_epochs(2);
+    world
+}
+
+#[track_caller]
+fn assert_is_whole(world: &mut World, stations: usize) {
+    assert!(world.run_until(2 * MINUTE_MS, has_one_sharing_of_the_newest_roster));
+    assert_eq!(world.roster().stations.len(), stations);
+    world.run_epochs(3);
+    world.assert_promises_kept();
+}
+
+/// The three seats that stay can be rebuilt, but the old sharing takes four shares.
+#[test]
+fn k9_the_key_outlives_every_station_that_is_lost_between_a_shrink_and_its_sharing() {
+    for first in [2, 0] {
+        let mut world = shrunk(6, 3, 0..6);
+        let steps = rebuild(&mut world, first..6);
+        assert_signs_again(&mut world, steps);
+        assert_is_whole(&mut world, 6 - first);
+    }
+}
+
+#[test]
+fn k9_a_dropped_seat_is_rebuilt_after_the_others_have_not_been_enough() {
+    let mut world = shrunk(6, 3, 0..6);
+    let steps = rebuild(&mut world, 3..6);
+    hand_in(&mut world, steps);
+    assert!(!signs_within(&mut world, 2 * MINUTE_MS));
+    let steps = rebuild(&mut world, 1..2);
+    assert_signs_again(&mut world, steps);
+    assert_is_whole(&mut world, 4);
+}
+
+#[test]
+fn k9_heirs_of_the_leavers_deal_beside_the_stations_that_stay_and_the_reach_shrinks_again() {
+    let mut world = shrunk(9, 6, 0..6);
+    assert!(!signs_within(&mut world, MINUTE_MS));
+    // A witness that restarts works the seats out from its disk.
+    let steps = rebuild(&mut world, 2..4);
+    world.restart(9);
+    assert_signs_again(&mut world, steps);
+    assert_is_whole(&mut world, 5);
+    let shrink = guarded(world.resize(&[14, 15], 0).0);
+    send(&mut world, vec![shrink]);
+    see_through(&mut world, 2 * MINUTE_MS);
+    assert_is_whole(&mut world, 3);
+}
+
+#[test]
+fn k9_the_heir_of_a_dropped_seat_can_have_an_heir() {
+    let mut world = shrunk(7, 4, 0..5);
+    let steps = rebuild(&mut world, 0..1);
+    hand_in(&mut world, steps);
+    see_through(&mut world, 2 * MINUTE_MS);
+    assert!(!world.rosters.is_dropped(&world.node(0).member.key));
+    world.crash(12);
+    let steps = [rebuild(&mut world, 12..13), rebuild(&mut world, 4..5)].concat();
+    assert_signs_again(&mut world, steps);
+    assert_is_whole(&mut world, 4);
+}
+
+#[test]
+fn k9_no_share_of_a_dropped_station_that_is_heard_is_handed_over() {
+    let mut world = shrunk(8, 5, 1..5);
+    let steps = rebuild(&mut world, 0..1);
+    let name = world.node(0).member.name.clone();
+    let list = world.sign_list(steps, BTreeSet::new(), 60 * MINUTE_MS);
+    world.hand_in(&Order::List(list));
+    world.run_epochs(24);
+    assert_eq!(world.generation(), 1);
+    assert_eq!(world.steps(), [StepState::Waiting(Wait::Silence(vec![name]))]);
+}
+
+#[test]
+fn k9_a_dropped_seat_stays_dropped_if_the_leavers_come_back_in_time() {
+    let mut world = shrunk(6, 3, 0..3);
+    let steps = rebuild(&mut world, 0..1);
+    (1..3).for_each(|id| world.restart(id));
+    assert!(world.run_until(2 * MINUTE_MS, has_one_sharing_of_the_newest_roster));
+    hand_in(&mut world, steps);
+    world.run_epochs(24);
+    assert!(matches!(world.steps()[..], [StepState::Skipped(_)]));
+    assert_is_whole(&mut world, 3);
+}
