@@ -28,4 +28,4 @@ With seats that come back, no state gives liars the key, and none loses it. The 
 
 ## What is left
 
-A resize that drops and adds seats in a reach of nearly 64 may leave no room for the seats to come back. The drawn scenes still lose no station while a resize is under way.
+A resize that drops and adds seats in a reach of nearly 64 may leave no room for the seats to come back. The scenes that lose stations during a resize have no second plan and no power cut.

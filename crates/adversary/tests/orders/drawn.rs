@@ -204,8 +204,7 @@ impl Scene {
         self.watch(list, 8);
     }
 
-    /// A leaver that dies between a resize and its sharing takes a share that cannot be rebuilt. So stations
-    /// are lost only while no order is under way.
+    /// Stations are lost only while no order is under way. `reseating.rs` loses them during a resize.
     fn lose_stations(&mut self, plan: &[Step]) {
         let is_shared = |world: &World| {
             let since = world.sharings().first().unwrap().generation + 1;

@@ -2,10 +2,14 @@
 
 use std::ops::Range;
 
+use basin_adversary::liar::Strategy;
 use basin_adversary::sim::Plan;
 use basin_protocol::orders::Wait;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
-use super::rebuilding::{assert_signs_again, hand_in, rebuild, signs_within};
+use super::rebuilding::{assert_signs_again, hand_in, rebuild, rebuild_with, signs_within};
 use super::*;
 
 /// Drops the first stations, and loses `lost` as soon as that is enacted.
@@ -100,4 +104,48 @@ fn k9_a_dropped_seat_stays_dropped_if_the_leavers_come_back_in_time() {
     world.run_epochs(24);
     assert!(matches!(world.steps()[..], [StepState::Skipped(_)]));
     assert_is_whole(&mut world, 3);
+}
+
+/// Hands in a rebuild of each lost station whose share may be needed, and waits until that has worked.
+#[track_caller]
+fn assert_is_mended(world: &mut World, lost: &[NodeId], scene: &str) {
+    let mut steps = Vec::from_iter(lost.iter().map(|id| rebuild_with(world, *id, None)));
+    steps.retain(|it| it.change.bequest().is_some());
+    if !steps.is_empty() {
+        hand_in(world, steps);
+    }
+    assert!(signs_within(world, 10 * MINUTE_MS), "{scene}: {:?}", world.steps());
+    assert_eq!(world.history.keys.len(), 1, "{scene}");
+}
+
+#[test]
+fn k9_the_key_outlives_any_losses_at_any_moment_of_a_resize() {
+    for seed in 0..24 {
+        let mut dice = ChaCha8Rng::seed_from_u64(seed);
+        let mut world = World::signing(Plan::of(7, 5));
+        world.run_epochs(3);
+        let mut stations = Vec::from_iter(0..7);
+        stations.shuffle(&mut dice);
+        let (resize, newcomers) =
+            world.resize(&stations[..dice.gen_range(2..=4)], dice.gen_range(0..=1));
+        send(&mut world, vec![guarded(resize)]);
+        world.await_enactment();
+        world.run_for_ms(dice.gen_range(0..4) * dice.gen_range(0..3000));
+        // The leavers come first.
+        stations.extend(newcomers);
+        stations.truncate(dice.gen_range(4..=stations.len()));
+        stations.shuffle(&mut dice);
+        stations.iter().for_each(|id| world.crash(*id));
+        world.run_epochs(3);
+        assert_is_mended(&mut world, &stations, &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn k9_dropped_seats_are_rebuilt_beside_liars_and_a_lying_witness() {
+    for strategy in [Strategy::Silent, Strategy::BadDealer, Strategy::Plead, Strategy::Equivocate] {
+        let mut world = shrunk(8, 5, 0..5);
+        world.form_gang(&[7, 8], strategy);
+        assert_is_mended(&mut world, &[0, 1, 2, 3], &format!("{strategy:?}"));
+    }
 }
