@@ -28,4 +28,4 @@ With seats that come back, no state gives liars the key, and none loses it. The 
 
 ## What is left
 
-A resize that drops and adds seats in a reach of nearly 64 may leave no room for the seats to come back. The scenes that lose stations during a resize have no second plan and no power cut.
+If the old stations and the newcomers of one resize number over 64, not every dropped seat fits back in, and the key can still be lost (`known_issue_a_dropped_seat_is_rebuilt_in_a_full_reach`). A cure to try is to let the heir take the seat of a newcomer that holds no share yet. The scenes that lose stations during a resize have no second plan and no power cut.

@@ -395,7 +395,11 @@ fn a_dropped_seat_is_rebuilt_only_while_its_share_is_needed() {
         let mut standing = idle();
         standing.state.sharings.push(sharing(1, generation));
         standing.state.rebuildable_from = Some(0);
-        let row = |&(out, heir): &_| Request { is_a_rebuild, ..swap(out, heir).into() };
+        let row = |&(out, heir): &_| Request {
+            reach: Some(register.reach()),
+            is_a_rebuild,
+            ..swap(out, heir).into()
+        };
         let draft = draft(&register, &standing, &Vec::from_iter(rows.iter().map(row)), 1000);
         draft.map(|it| it.list).map_err(|it| format!("{it:#}"))
     };
@@ -408,4 +412,20 @@ fn a_dropped_seat_is_rebuilt_only_while_its_share_is_needed() {
     assert!(plan(1, true, &[("s1", "s6")]).unwrap_err().contains("no longer needed"));
     assert!(plan(0, false, &[("s1", "s6")]).unwrap_err().contains("not in the roster"));
     assert!(plan(0, true, &[("s1", "s6"), ("s1", "s7")]).unwrap_err().contains("no such member"));
+}
+
+/// One of five stays, and the old sharing takes three shares.
+#[test]
+#[should_panic(expected = "65 stations")]
+fn known_issue_a_dropped_seat_is_rebuilt_in_a_full_reach() {
+    let leaving = (1..=4).map(|it| member(it).key).collect();
+    let joining = (100..163).map(|it| (member(it), Default::default())).collect();
+    let resize = basin_protocol::roster::Resize { leaving, joining, stations: 64 };
+    let register = Register::from(amended(Change::Resize(resize.into())));
+    let mut standing = idle();
+    standing.state.sharings.push(sharing(1, 0));
+    standing.state.rebuildable_from = Some(0);
+    let row =
+        Request { reach: Some(register.reach()), is_a_rebuild: true, ..swap("s1", "s6").into() };
+    draft(&register, &standing, &[row], 1000).unwrap();
 }
