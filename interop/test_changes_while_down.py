@@ -3,8 +3,6 @@
 import shutil
 from pathlib import Path
 
-import pytest
-
 from support.basin import small_basin
 from support.gauge import tcp_gauge
 from support.system import get_json, wait_for
@@ -56,7 +54,6 @@ def test_a_crest_that_a_relay_has_missed_is_told(tmp_path):
     assert is_a_missed_crest_told(tmp_path, "")
 
 
-@pytest.mark.xfail(strict=True, raises=UntoldError, reason="any edit makes every stage new")
-def test_known_issue_a_missed_crest_is_told_though_the_hysteresis_has_changed(tmp_path):
+def test_a_missed_crest_is_told_though_the_hysteresis_has_changed(tmp_path):
     if not is_a_missed_crest_told(tmp_path, "hysteresis_mm = 90"):
         raise UntoldError

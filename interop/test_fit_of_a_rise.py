@@ -4,8 +4,6 @@ import math
 import random
 from pathlib import Path
 
-import pytest
-
 from support.joined import commissioned
 
 
@@ -44,7 +42,6 @@ def test_a_rise_gives_the_table_of_a_gauge_without_a_lag(tmp_path):
     assert error_mm(tmp_path, lag_s=0) <= 50
 
 
-@pytest.mark.xfail(strict=True, raises=WrongTableError, reason="no lag is sought without a turn")
-def test_known_issue_a_rise_gives_no_wrong_table_of_a_gauge_with_a_lag(tmp_path):
+def test_a_rise_gives_no_wrong_table_of_a_gauge_with_a_lag(tmp_path):
     if (off_mm := error_mm(tmp_path, lag_s=600)) > 100:
         raise WrongTableError(off_mm)

@@ -16,10 +16,6 @@ class NoReportError(Exception):
     pass
 
 
-def known(error: type[Exception], reason: str):
-    return pytest.mark.xfail(strict=True, raises=error, reason=reason)
-
-
 @pytest.fixture
 def first_sample(station_file, tmp_path):  # noqa: F811
     """Of a logger's file, in which `{0}`, `{1}` and `{2}` are the times of its last rows."""
@@ -43,9 +39,8 @@ def test_a_last_column_may_be_empty(first_sample):
     assert first_sample("seconds,level_mm,note\n{0},3410,\n{1},3411,\n{2},3412,\n") == "3412 mm"
 
 
-@known(FalseLevelError, "the next row's time is taken for the level")
 @pytest.mark.parametrize("end", [",", ""])
-def test_known_issue_a_row_that_is_torn_before_its_level_gives_no_false_one(first_sample, end):
+def test_a_row_that_is_torn_before_its_level_gives_no_false_one(first_sample, end):
     text = "seconds,level_mm,note\n{0},3410;{0},3411;{1},{2},3412;".replace(";", f"{end}\n")
     demand_no_other_level(first_sample(text), 3411, 3412)
 
@@ -55,11 +50,10 @@ def test_a_logger_may_repeat_its_header(first_sample):
     assert first_sample(header + "{0},3410,12\n" + header + "{2},3412,12\n") == "3412 mm"
 
 
-@known(FalseLevelError, "the second header is left out as a bad row")
 @pytest.mark.parametrize(
     "rest", ["seconds,volts,level_mm\n{2},12,3412\n", "seconds,level_cm,volts\n{2},341,12\n"]
 )
-def test_known_issue_rows_below_another_header_give_no_false_level(first_sample, rest):
+def test_rows_below_another_header_give_no_false_level(first_sample, rest):
     demand_no_other_level(first_sample("seconds,level_mm,volts\n{0},3410,12\n" + rest), 3410, 3412)
 
 
@@ -67,11 +61,10 @@ def test_a_logger_may_always_leave_out_its_last_column(first_sample):
     assert first_sample("seconds,level_mm,note\n{0},3410\n{1},3411\n{2},3412\n") == "3412 mm"
 
 
-@known(NoReportError, "only the header and the first rows say how wide a row is")
 @pytest.mark.parametrize(
     "rows", ["{2},3412\n", "1700000000,3000,12\n" * 120 + "{2},3412\n" * 50], ids=["one", "later"]
 )
-def test_known_issue_whole_rows_without_the_last_column_count(first_sample, rows):
+def test_whole_rows_without_the_last_column_count(first_sample, rows):
     if (sample := first_sample("seconds,level_mm,volts\n" + rows)) != "3412 mm":
         raise NoReportError(sample)
 
@@ -94,7 +87,16 @@ def test_a_level_proves_no_wrong_byte_order(station_file):  # noqa: F811
     assert "unchecked" in sample_after(1000, [0, 10_000], station_file)
 
 
-@known(FalseLevelError, "a code of over twice `valid` counts as nonsense")
 @pytest.mark.parametrize(("code", "highest"), [(0x8000, 10_000), (9999, 4500)])
-def test_known_issue_a_fault_code_proves_no_wrong_order(station_file, code, highest):  # noqa: F811
+def test_a_fault_code_proves_no_wrong_order(station_file, code, highest):  # noqa: F811
     demand_no_other_level(sample_after(code, [0, highest], station_file), 1036)
+
+
+@pytest.mark.xfail(strict=True, raises=FalseLevelError, reason="it looks like no code")
+def test_known_issue_an_odd_fault_code_proves_no_wrong_order(station_file):  # noqa: F811
+    demand_no_other_level(sample_after(0x8A01, [0, 10_000], station_file), 1036)
+
+
+@pytest.mark.xfail(strict=True, raises=FalseLevelError, reason="no row above shows the width")
+def test_known_issue_a_first_row_that_is_cut_and_then_ended_gives_no_level(first_sample):
+    demand_no_other_level(first_sample("seconds,level_mm,volts\n{2},34\n"))

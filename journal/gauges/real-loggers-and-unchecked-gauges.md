@@ -22,6 +22,14 @@ An upgraded station is known by the format of its data directory. Earlier releas
 | Let `basin join` refuse a `trace` | Rejected: the runbook's trial uses a fixed level, and a later edit of the configuration would escape |
 | **Let `basin join` mark the station, and expire dated rows there** | Chosen. A station without the mark keeps the known issue |
 
+## A row of an unusual width
+
+| Option | Result |
+|---|---|
+| Take the usual width from the first 100 rows, and guess from the cells whether a level was cut or split | Built first. It missed a row that had run into the next (bug 1421), and silenced loggers whose width had changed (bug 1423) |
+| Leave out every row of an unusual width | Rejected: a logger that writes its last column only now and then would lose many rows |
+| **Take the usual width from the five rows above, and believe an unusual row only near the last level** | Chosen. A cut or a split takes nine tenths of a level. A false level that passes is within 100 mm of the one that would have held anyway |
+
 ## A time that goes backwards
 
 Either the earlier rows or the new one is wrong. To leave out the new one would let one row that is dated next year block all that follow. To keep both would bring the rows of a fast clock due an hour later, as fresh. So the new row voids those dated after it, and a wrong one costs the time until the next row.

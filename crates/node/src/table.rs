@@ -94,6 +94,14 @@ pub fn keyword(text: &str) -> String {
     text.to_lowercase().replace([' ', '-'], "_")
 }
 
+/// Whether a line that is no comment has one of these columns as a cell, whatever its separator.
+pub(crate) fn names_any(line: &str, columns: &[&str]) -> bool {
+    let cells = line.split(|it| u8::try_from(it).is_ok_and(|it| SEPARATORS.contains(&it)));
+    let mut cells = cells.map(|it| it.trim().trim_matches('"')).peekable();
+    !cells.peek().is_some_and(|it| it.starts_with('#') && *it != "#")
+        && cells.any(|it| it.starts_with(char::is_alphabetic) && columns.contains(&&*keyword(it)))
+}
+
 fn rows(text: &str, separator: u8) -> impl Iterator<Item = Result<Row, BadRow>> {
     let mut reader = ReaderBuilder::new();
     reader.delimiter(separator).has_headers(false).flexible(true);

@@ -6,6 +6,6 @@
 
 **Cause.** `Teller::new` in `notices/teller.rs` starts all stages from the newest reading if any part of the ladder differs.
 
-**Fix.** Open. Keep that time for each stage, and move it only when the stage's own level changes.
+**Fix.** The ledger keeps the former ladder, which judges the readings from its last notice until the change. A time for each stage was rejected, since a new hysteresis would then judge the past anew.
 
-**Test.** `test_known_issue_a_missed_crest_is_told_though_the_hysteresis_has_changed`, in `interop/test_changes_while_down.py`.
+**Test.** `test_a_missed_crest_is_told_though_the_hysteresis_has_changed`, in `interop/test_changes_while_down.py`.

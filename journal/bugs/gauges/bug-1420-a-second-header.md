@@ -6,6 +6,6 @@
 
 **Cause.** `read` in `sensor/logger.rs` leaves the header out as one bad row.
 
-**Fix.** Open. Take the columns of a row that names `seconds` or `level_mm`, or count nothing below it.
+**Fix.** The file is cut above each line that names `seconds` or `level_mm`, and each part is read by its own header. A part whose header lacks a column does not count. A repeated header that a power cut has torn, or joined to a row, changes nothing.
 
-**Test.** `test_known_issue_rows_below_another_header_give_no_false_level`, in `interop/test_gauge_mishaps.py`.
+**Test.** `test_rows_below_another_header_give_no_false_level`, in `interop/test_gauge_mishaps.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** `time_ms` in `sensor/logger.rs` doubts a row that is too wide only if its level has three digits at most.
 
-**Fix.** Open. Also leave it out if its level could be the time of the next row.
+**Fix.** One rule holds for every row of an unusual width: it counts only if its level is near the last one. A level of 1,000,000,000 or more never counts. [The choices](../../gauges/real-loggers-and-unchecked-gauges.md).
 
-**Test.** `test_known_issue_a_row_that_is_torn_before_its_level_gives_no_false_one`, in `interop/test_gauge_mishaps.py`.
+**Cost.** A whole row with a rare further number is left out if the river has moved by over 100 mm since the last row.
+
+**Test.** `test_a_row_that_is_torn_before_its_level_gives_no_false_one`, in `interop/test_gauge_mishaps.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** `is_nonsense` in `config/gauge.rs` takes any value over twice `valid` for one that no gauge sends. One such value is a proof, which a station saves.
 
-**Fix.** Open. Demand several different clear values, and count 0x8000, nines and small negative numbers as codes.
+**Fix.** Round numbers, rows of one digit, numbers near 0x8000 and small negative numbers prove nothing, with a sign or without. To demand several clear values was rejected, since a right station on still water would then stay unchecked until the flood.
 
-**Test.** `test_known_issue_a_fault_code_proves_no_wrong_order`, in `interop/test_gauge_mishaps.py`.
+**Still open.** A code that looks like none of these, such as 0x8A01, proves a wrong order: `test_known_issue_an_odd_fault_code_proves_no_wrong_order`.
+
+**Test.** `test_a_fault_code_proves_no_wrong_order`, in `interop/test_gauge_mishaps.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** `usual_width` in `sensor/logger.rs` goes by the header and the first 100 rows, and the header wins a tie.
 
-**Fix.** Open. Go by the neighbouring rows, and by the file's earlier versions if it has one row.
+**Fix.** The usual width is that of most of the five rows above, and a first row counts as it is.
 
-**Test.** `test_known_issue_whole_rows_without_the_last_column_count`, in `interop/test_gauge_mishaps.py`.
+**Cost.** A first row that is cut in its level and then gets a line end counts, as it did in the release. No rule on the file can tell it from a whole one: `test_known_issue_a_first_row_that_is_cut_and_then_ended_gives_no_level`.
+
+**Test.** `test_whole_rows_without_the_last_column_count`, in `interop/test_gauge_mishaps.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `ByteOrder::of` knows an earlier release's station only by the mark in `data_dir`.
 
-**Fix.** Open. Also go by what the release left beside the identity, such as `identity.sign-of-life`.
+**Fix.** Without a mark in `data_dir`, the charter's mark beside the identity shows that the station has run. Each station now leaves `identity.byte-order` at its first start, empty if it has no check, so only an earlier release leaves the mark without that file. The pinned key would not do, since `basin join` writes it.
 
-**Test.** None, since it needs the release's program. The steps are above, with a gauge that gives 1036.
+**Test.** `a_charters_mark_shows_an_upgrade_unless_this_release_has_started_the_station`.

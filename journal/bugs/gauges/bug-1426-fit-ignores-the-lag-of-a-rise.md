@@ -6,6 +6,6 @@
 
 **Cause.** `best_lag` in `operate/calibrate/curve.rs` seeks no lag unless the river turns. The table's bends then take up the lag, so the residuals hide it.
 
-**Fix.** Open. Without a turn, refuse a table that a possible lag would put too far off, or fit only the steady samples.
+**Fix.** The lag is sought on every record. Without a turn it is believed only if it straightens the table: the bend without it must be over twice the bend with it, plus 25 mm. A lag that noise has chosen straightens nothing. A gauge whose true table is strongly bent can still hide its lag on such a record.
 
-**Test.** `test_known_issue_a_rise_gives_no_wrong_table_of_a_gauge_with_a_lag`, in `interop/test_fit_of_a_rise.py`.
+**Test.** `test_a_rise_gives_no_wrong_table_of_a_gauge_with_a_lag`, in `interop/test_fit_of_a_rise.py`.

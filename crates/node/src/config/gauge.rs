@@ -118,6 +118,28 @@ impl Format {
         }
     }
 
+    /// Whether a maker might have chosen this value for a fault: a round number, a row of one digit,
+    /// an end of the signed range, or a small negative number, though the format has no sign.
+    fn may_be_a_code(self, value: f64) -> bool {
+        const NEAR_AN_END: f64 = 16.0;
+        const SMALL: f64 = 1000.0;
+        let span = 65_536_f64.powi(self.registers().into());
+        let is_unsigned = matches!(self, Self::U16 | Self::U32 | Self::U64);
+        let signed = if is_unsigned && value >= span / 2.0 { value - span } else { value };
+        let is_chosen = |value: f64| {
+            let text = format!("{:.4e}", value.abs()).replace('.', "");
+            let digits =
+                text.split('e').next().unwrap_or_default().trim_end_matches('0').as_bytes();
+            digits.len() <= 2
+                || digits.iter().all(|it| *it == digits[0])
+                || value.abs() <= i32::MAX.into() && is_no_data_code(value as i32)
+        };
+        is_chosen(value)
+            || is_chosen(signed)
+            || signed != value && signed >= -SMALL
+            || [32_768.0, span / 2.0].iter().any(|end| (signed.abs() - end).abs() <= NEAR_AN_END)
+    }
+
     fn value(self, bits: u64) -> f64 {
         match self {
             Self::U16 | Self::U32 | Self::U64 => bits as f64,
@@ -174,9 +196,8 @@ impl GaugeConfig {
     /// out of its range or at fault.
     pub(crate) fn is_nonsense(&self, registers: &[u16]) -> bool {
         let (value, [lowest, highest]) = (self.value(registers), self.valid.map(f64::abs));
-        let is_a_code = value.abs() <= i32::MAX.into() && is_no_data_code(value as i32);
         let is_far = value.abs() > 2.0 * lowest.max(highest);
-        self.is_minute(value) || is_far && !is_a_code
+        self.is_minute(value) || is_far && !self.format.may_be_a_code(value)
     }
 
     fn is_minute(&self, value: f64) -> bool {

@@ -4,18 +4,19 @@
 //! station withholds such a value until its order has been **checked**: by the staff gauge, or by a value that
 //! is nonsense in every other order. The check is saved beside the identity, with the settings that it is for.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use basin_archive::saved;
 
 use crate::config::gauge::GaugeConfig;
-use crate::{StationConfig, data_format, files};
+use crate::{StationConfig, data_format, files, keys};
 
 /// A sound gauge is no further than this from its staff gauge.
 const NEAR_MM: u32 = 100;
 /// The last data format of releases that saved no check.
 const LAST_UNCHECKED_FORMAT: u32 = 10;
+const EXTENSION: &str = "byte-order";
 
 pub struct ByteOrder {
     gauge: GaugeConfig,
@@ -31,10 +32,11 @@ impl ByteOrder {
     /// A station that ran under a release without checks counts as checked, so that an upgrade
     /// silences nobody.
     pub fn of(gauge: &GaugeConfig, station: &StationConfig) -> Self {
-        let file = station.identity.with_extension("byte-order");
+        let file = station.identity.with_extension(EXTENSION);
         let mark = data_format::check_format(&station.data_dir).unwrap_or_default();
         let format = mark.and_then(|it| it.rsplit('-').next()?.parse::<u32>().ok());
-        let is_checked = format.is_some_and(|it| it <= LAST_UNCHECKED_FORMAT)
+        let has_run = || keys::was_started(&station.identity).unwrap_or(false);
+        let is_checked = format.map_or_else(has_run, |it| it <= LAST_UNCHECKED_FORMAT)
             && saved::exists(&file).is_ok_and(|exists| !exists);
         Self { gauge: gauge.clone(), file, is_checked, should_save: false }
     }
@@ -43,7 +45,20 @@ impl ByteOrder {
     pub(super) fn saving(mut self) -> Self {
         self.should_save = true;
         self.save_if_due();
+        if !self.is_checked {
+            Self::note_no_check(&self.file);
+        }
         self
+    }
+
+    /// Leaves an empty file unless there is a check, so that no later start is taken for an upgrade.
+    pub(super) fn note_no_check(identity: &Path) {
+        let file = identity.with_extension(EXTENSION);
+        if let Ok(false) = saved::exists(&file)
+            && let Err(cause) = files::replace(&file, b"", files::PUBLIC_MODE)
+        {
+            tracing::warn!("cannot write {}: {cause}", file.display());
+        }
     }
 
     /// Fails if these registers give a level that the byte order leaves in doubt.
@@ -184,6 +199,28 @@ mod tests {
         for value in [40, 0x5001, 0x8000] {
             order.admit(&[value]).ok();
             assert!(order.admit(&IN_DOUBT).is_err(), "{value}");
+        }
+    }
+
+    #[test]
+    fn no_usual_code_is_nonsense_however_narrow_valid_is() {
+        let gauge = start(&tempfile::tempdir().unwrap(), "").gauge;
+        let gauge = GaugeConfig { valid: [0.0, 4000.0], ..gauge };
+        for code in [0x8000, 0x8001, 0x7fff, 0x7ffe, 0xffff, 9999, 8888, 32_000, -9999, -213, -1] {
+            assert!(!gauge.is_nonsense(&[code as u16]), "{code}");
+        }
+        assert!(gauge.is_nonsense(&[CLEAR[0].swap_bytes()]));
+    }
+
+    #[test]
+    fn a_charters_mark_shows_an_upgrade_unless_this_release_has_started_the_station() {
+        for is_new in [false, true] {
+            let dir = tempfile::tempdir().unwrap();
+            if is_new {
+                start(&dir, "");
+            }
+            fs::write(dir.path().join("identity.r01.charter"), "").unwrap();
+            assert_eq!(start(&dir, "").admit(&IN_DOUBT).is_err(), is_new);
         }
     }
 

@@ -62,6 +62,9 @@ pub(crate) fn open(config: &StationConfig) -> Result<Box<dyn Sensor>> {
     // These lie beside the identity, so that an emptied data directory revives no gauge.
     let sign_of_life = config.identity.with_extension("sign-of-life");
     let memory = Some(&*sign_of_life);
+    if !matches!(config.sensor, SensorConfig::Modbus(_)) {
+        ByteOrder::note_no_check(&config.identity);
+    }
     match &config.sensor {
         SensorConfig::Trace { .. } => {
             let file = TraceFile::of(config)?;

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use crate::measurement::{empty_decimals, is_no_data_code, parse_duration_ms, parse_optional_mm};
 use crate::table::{self, BadRow};
 
-const COLUMNS: [&str; 2] = ["seconds", "level_mm"];
+pub(super) const COLUMNS: [&str; 2] = ["seconds", "level_mm"];
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Trace {

@@ -29,6 +29,8 @@ pub struct Ledger {
     ladder: Option<Ladder>,
     /// The time of the first reading since the ladder changed. New stages cause no notice for the past.
     ladder_from_ms: Option<u64>,
+    /// The ladder before that, and the time from which it judges the readings that the relay has missed.
+    former: Option<(Ladder, u64)>,
     /// Only data format 10 has this: the name of the duty officer's stage that stands.
     #[serde(skip_serializing)]
     stage: Option<String>,
@@ -41,6 +43,16 @@ struct Ladder {
     datum: Option<Datum>,
     hysteresis_mm: u32,
     levels_mm: BTreeMap<String, i32>,
+}
+
+impl Ladder {
+    fn applied_to(&self, place: &Place) -> Place {
+        let at_its_level =
+            |it: &Stage| Some(Stage { level_mm: *self.levels_mm.get(&it.name)?, ..it.clone() });
+        let mut stages = Vec::from_iter(place.stages.iter().filter_map(at_its_level));
+        stages.sort_by_key(|it| it.level_mm);
+        Place { stages, hysteresis_mm: self.hysteresis_mm, ..place.clone() }
+    }
 }
 
 /// It goes by the stages' names, which a new datum keeps.
@@ -59,6 +71,8 @@ struct Turn {
 pub struct Teller {
     subject: Subject,
     ledger: Ledger,
+    /// The place by the former ladder, with those of its stages that remain.
+    former_place: Option<Place>,
     news: Vec<Notice>,
     /// The time of the newest reading or bracket, on whatever datum.
     pub heard_ms: Option<u64>,
@@ -77,9 +91,15 @@ impl Teller {
         };
         match &ledger.ladder {
             None => ledger.take_over_format_10(&subject, now_ms),
+            Some(old) if *old == ladder => {}
             // No reading on a new datum has been held against other stages.
-            Some(old) if *old == ladder || old.datum != ladder.datum => {}
-            Some(_) => ledger.ladder_from_ms = None,
+            Some(old) if old.datum != ladder.datum => ledger.former = None,
+            Some(old) => {
+                if let Some(from_ms) = ledger.ladder_from_ms.take() {
+                    let untold_ms = ledger.turns.last().map_or(0, |it| it.time_ms + 1);
+                    ledger.former = Some((old.clone(), from_ms.max(untold_ms)));
+                }
+            }
         }
         // A stage that the settings have lost is news if it comes back.
         for turn in &mut ledger.turns {
@@ -87,7 +107,8 @@ impl Teller {
             turn.held.take_if(|it| !ladder.levels_mm.contains_key(it));
         }
         ledger.ladder = Some(ladder);
-        Self { subject, ledger, news: Vec::new(), heard_ms: None, looked: None }
+        let former_place = ledger.former.as_ref().map(|(old, _)| old.applied_to(place));
+        Self { subject, ledger, former_place, news: Vec::new(), heard_ms: None, looked: None }
     }
 
     pub fn ledger(&self) -> &Ledger {
@@ -127,13 +148,18 @@ impl Teller {
     /// Takes a reading for the duty officer's stages. Those before `datum_from_ms` are on another datum.
     pub fn observe(&mut self, reading: Evidence, datum_from_ms: u64) {
         let (Subject { place, status }, ledger) = (&self.subject, &mut self.ledger);
-        if Some(reading.time_ms) < ledger.judged_ms.max(ledger.ladder_from_ms) {
+        if Some(reading.time_ms) < ledger.judged_ms {
             return;
         }
+        let (place, status) = match ledger.former.as_ref().zip(self.former_place.as_ref()) {
+            _ if Some(reading.time_ms) >= ledger.ladder_from_ms => (place, *status),
+            Some(((old, from_ms), place)) if reading.time_ms >= *from_ms => (place, old.status),
+            _ => return,
+        };
         let named = |name: &String| place.stages.iter().find(|it| it.name == *name);
         let stage_of = |turn: &Turn| named(&turn.said.as_ref()?.name);
         // What a test has said is news again when the notices become real.
-        let said_by = |turn: &Turn| stage_of(turn).filter(|_| turn.status == *status);
+        let said_by = |turn: &Turn| stage_of(turn).filter(|_| turn.status == status);
         let higher = |one, other| std::cmp::max_by_key(one, other, |it| height(*it));
 
         let at = ledger.turns.partition_point(|it| it.time_ms < reading.time_ms);
@@ -173,14 +199,15 @@ impl Teller {
             words::date_and_clock(&reading.time_ms),
         );
         // Relays that hold other reports may find another stage in this reading, and must then give another id.
-        let matter = serde_json::json!([status, stage.map(|it| (&it.name, it.severity))]);
+        let matter =
+            serde_json::json!([self.subject.status, stage.map(|it| (&it.name, it.severity))]);
         let (time_ms, sum) = (reading.time_ms, crc32fast::hash(matter.to_string().as_bytes()));
         let name = format!("stage-{time_ms}-{sum:08x}");
         let notice = self.subject.notice(Kind::Stage, &name, time_ms, stage, news.trim_end());
         self.news.push(Notice { superseded: at < ledger.turns.len(), ..notice });
         let (held, is_proved) =
             (stage.map(|it| it.name.clone()), stage == next_stage(place, None, reading));
-        let turn = Turn { time_ms, status: *status, said: stage.cloned(), is_proved, held };
+        let turn = Turn { time_ms, status, said: stage.cloned(), is_proved, held };
         ledger.turns.insert(at, turn);
     }
 

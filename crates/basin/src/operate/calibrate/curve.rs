@@ -139,10 +139,6 @@ fn best_lag(stages: &Series, reference: &Series) -> Lag {
     let stride = stages.samples().len().div_ceil(LAG_SEARCH_SAMPLES).max(1);
     let low_mm = reference.samples().iter().map(|it| it.1).min().unwrap_or(0).into();
     let none = Lag { seconds: 0, low_mm, depth_mm: f64::INFINITY };
-    // Unless the river turns, a lag looks like another zero or slope, and noise would choose it.
-    if f64::from(reference.turn_mm()) < MIN_BAND_MM {
-        return none;
-    }
     let enough = MIN_SAMPLES.max(pairs(stages, reference, none, stride).len() * 9 / 10);
     let cost = |lag: Lag| {
         let pairs = Some(pairs(stages, reference, lag, stride)).filter(|it| it.len() >= enough)?;
@@ -160,11 +156,30 @@ fn best_lag(stages: &Series, reference: &Series) -> Lag {
     let best = cheapest(Vec::from([f64::INFINITY, 1000.0].map(|depth_mm| {
         [(MAX_LAG_S, 100), (75, 25), (15, 5)].into_iter().fold(Lag { depth_mm, ..none }, refine)
     })));
+    // Unless the river turns, a table can take up any lag, and noise would choose one. But a true lag
+    // bends the table wherever the river changes its pace.
+    if f64::from(reference.turn_mm()) < MIN_BAND_MM {
+        let [without_mm, with_mm] =
+            [none, best].map(|it| bend_mm(&pairs(stages, reference, it, stride)));
+        return if without_mm > 2.0 * with_mm + STEADY_MM { best } else { none };
+    }
     let least_gain = 1.0 + BY_CHANCE / (enough as f64).sqrt();
     match cost(none).zip(cost(best)) {
         Some(((without_mm, _), (with_mm, _))) if without_mm <= with_mm * least_gain => none,
         _ => best,
     }
+}
+
+/// How far the points stray from the straight line between the lowest and the highest.
+fn bend_mm(pairs: &[Pair]) -> f64 {
+    if pairs.is_empty() {
+        return 0.0;
+    }
+    let points = points(pairs);
+    let Ok(line) = Table::try_from(vec![points[0], points[points.len() - 1]]) else { return 0.0 };
+    let strays =
+        points.iter().map(|&(stage_mm, level_mm)| line.level_mm(stage_mm).abs_diff(level_mm));
+    strays.max().unwrap_or(0).into()
 }
 
 fn band_width_mm(pairs: &[Pair]) -> f64 {
@@ -298,6 +313,18 @@ mod tests {
                 let (lag_s, error_mm) = fit(river_mm, hours, 0, seed);
                 assert!(error_mm <= 25, "{error_mm} mm at {lag_s} s: {hours} hours, seed {seed}");
             }
+        }
+    }
+
+    #[test]
+    fn a_rise_between_still_waters_shows_a_true_lag_and_no_other() {
+        let river_mm = |second: f64| {
+            2000.0 - 1000.0 * (std::f64::consts::PI * (second / 7200.0 - 1.0).clamp(0.0, 1.0)).cos()
+        };
+        for (seed, true_s) in (0..30).zip([-600, -300, 0, 300, 600].into_iter().cycle()) {
+            let (lag_s, error_mm) = fit(river_mm, 6, true_s, seed);
+            let most_mm = if true_s == 0 { 25 } else { 100 };
+            assert!(error_mm <= most_mm, "{error_mm} mm at {lag_s} s for {true_s} s, seed {seed}");
         }
     }
 

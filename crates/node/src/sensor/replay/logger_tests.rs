@@ -52,6 +52,8 @@ fn at(file: &mut TraceFile, second: u64) -> Option<i32> {
 fn a_row_that_is_torn_anywhere_gives_no_false_level_and_costs_no_later_row() {
     for (header, form) in [
         ("seconds,level_mm,volts", "@,#,12.5"),
+        ("seconds,level_mm,note", "@,#,"),
+        ("seconds,level_mm,status,note", "@,#,ok"),
         ("seconds;level_mm;volts", "@;#;12,5"),
         ("\"seconds\",\"level_mm\"", "\"@\",\"#\""),
     ] {
@@ -105,7 +107,14 @@ fn rows_of_a_clock_that_was_ahead_never_come_due() {
 #[test]
 fn a_row_of_another_width_counts_only_if_its_level_is_whole() {
     for (rows, level_mm) in [
-        ("T10,34\n", None),
+        ("T10,3412\n", Some(3412)),
+        ("T00,990,a\nT10,995\n", Some(995)),
+        ("T00,990\nT10,995,12\n", Some(995)),
+        ("T00,990\nT10,2000,cleaned\n", Some(2000)),
+        ("T00,1,a\nT01,1,a\nT02,1,a\nT03,1,a\nT04,200\nT05,400\nT06,600\nT10,800\n", Some(800)),
+        ("T05,T10,995\n", None),
+        ("T00,990\nT05,7995,995\n", Some(990)),
+        ("T00,990,\nT05,7995,,\n", Some(990)),
         ("T00,990,a\nT10,34\n", Some(990)),
         ("T00,990,\nT10,3,410,\n", Some(990)),
         ("T00,980\nT05,990\nT08,995\nT10,3,410\n", Some(995)),
@@ -115,6 +124,24 @@ fn a_row_of_another_width_counts_only_if_its_level_is_whole() {
     ] {
         let site = Site::with(&format!("seconds,level_mm,note\n{rows}"));
         assert_eq!(at(&mut site.start(LOGGER), 10), level_mm, "{rows}");
+    }
+}
+
+#[test]
+fn each_row_is_read_by_the_header_above_it() {
+    for (rest, level_mm) in [
+        ("seconds,volts,level_mm\nT10,12,3412", 3412),
+        ("Level mm;Volts;Note;Seconds\n3412;12;a;T10", 3412),
+        ("seconds,level_cm,volts\nT10,341,12", 3400),
+        ("time,volts,level_mm\nT10,12,3412", 3400),
+        ("seconds,level_cm\nT05,341\nseconds,level_mm\nT10,3412", 3412),
+        ("T05,34seconds,level_mm,volts\nT10,3412,12", 3412),
+        ("T05,seconds,level_mm,volts\nT10,3412,12", 3412),
+        ("seconds,lev\nT10,3412,12", 3412),
+        ("# seconds,volts,level_mm\nT10,3412,12", 3412),
+    ] {
+        let text = format!("Mill\nseconds,level_mm,volts\nseconds,mm,V\nT00,3400,12\n{rest}\n");
+        assert_eq!(at(&mut Site::with(&text).start(LOGGER), 10), Some(level_mm), "{rest}");
     }
 }
 
