@@ -3,8 +3,6 @@
 from http import HTTPStatus
 from pathlib import Path
 
-import pytest
-
 from support.basin import small_basin
 from support.clock import Clock
 from support.system import get_json, status_of, wait_for
@@ -13,12 +11,7 @@ from support.system import get_json, status_of, wait_for
 OUTAGE_S = 3 * 3600
 
 
-class SignedForNothing(Exception):
-    """The relay's receipt covers reports that only the witness has."""
-
-
-@pytest.mark.xfail(strict=True, raises=SignedForNothing, reason="a listed file reads as empty")
-def test_known_issue_reports_that_are_away_for_a_while_earn_no_receipt(tmp_path: Path) -> None:
+def test_reports_that_are_away_for_a_while_earn_no_receipt(tmp_path: Path) -> None:
     with small_basin(tmp_path, period_ms=500, delta_ms=35) as basin:
         with Clock(tmp_path, -OUTAGE_S).for_new_processes():
             basin.up()
@@ -38,21 +31,17 @@ def test_known_issue_reports_that_are_away_for_a_while_earn_no_receipt(tmp_path:
 
         reports = basin.config_file("w1").parent / "data/r01/archive/reports"
         reports.rename(tmp_path / "away")
-        if status_of(basin.url(path, "w1")) == HTTPStatus.SERVICE_UNAVAILABLE:
-            return
+        for url in [basin.url(path, "w1"), basin.url("/v1/reaches/r01/reports/held", "w1")] * 2:
+            assert status_of(url) == HTTPStatus.SERVICE_UNAVAILABLE
         basin.start("relay1")
+        wait_for("the relay", lambda: get_json(basin.url("/v1/reaches/r01/latest")))
+        (tmp_path / "away").rename(reports)
         receipt = basin.url(f"/v1/reaches/r01/reports/receipt?witness=w1&nonce={'07' * 32}")
         wait_for("a receipt", lambda: get_json(receipt)["before_epoch"] > epoch)
-        if not get_json(basin.url(path)):
-            raise SignedForNothing
+        assert get_json(basin.url(path))
 
 
-class HeldUp(Exception):
-    """The relay does not fetch reports that belong in another file."""
-
-
-@pytest.mark.xfail(strict=True, raises=HeldUp, reason="it never gets past its first gap")
-def test_known_issue_a_relays_unreadable_file_holds_up_no_later_reports(tmp_path: Path) -> None:
+def test_a_relays_unreadable_file_holds_up_no_later_reports(tmp_path: Path) -> None:
     with small_basin(tmp_path, period_ms=500, delta_ms=35) as basin:
         with Clock(tmp_path, -1800).for_new_processes():
             basin.up()
@@ -83,5 +72,4 @@ def test_known_issue_a_relays_unreadable_file_holds_up_no_later_reports(tmp_path
         had_them = get_json(reports)
         aside.replace(old)
         wait_for("the reports, once the file is mended", lambda: get_json(reports))
-        if not had_them:
-            raise HeldUp
+        assert had_them

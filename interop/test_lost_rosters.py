@@ -4,7 +4,6 @@
 """
 
 import contextlib
-import json
 import re
 import shutil
 import subprocess
@@ -23,14 +22,6 @@ from support.system import BASIN, get, get_json, running, status_of, wait_for
 
 FIXTURES = Path(__file__).with_name("fixtures")
 READING = "/v1/reaches/r01/epochs/1799579237"
-
-
-class WithoutItsDatum(Exception):
-    """A level on NAVD88 is served as one on the gauges' own zero."""
-
-
-class Withheld(Exception):
-    """The server has all that the answer needs, and refuses."""
 
 
 @pytest.fixture
@@ -54,8 +45,7 @@ def alone(role: str, home: Path) -> Iterator[str]:
 def demand_the_datum_or_a_refusal(role: str, home: Path) -> None:
     with alone(role, home) as server, contextlib.suppress(HTTPError):
         served = get_json(server + READING)
-        if "level_mm" in served and served.get("datum") != "NAVD88":
-            raise WithoutItsDatum(served)
+        assert "level_mm" not in served or served.get("datum") == "NAVD88"
 
 
 def restore(backup: Path, home: Path) -> None:
@@ -79,21 +69,27 @@ def test_an_upgraded_relay_and_a_restored_witness_name_the_datum(nodes: Path) ->
             assert get_json(server + READING)["datum"] == "NAVD88"
 
 
-@pytest.mark.xfail(strict=True, raises=WithoutItsDatum, reason="no line at all counts as sound")
-def test_known_issue_an_upgraded_relay_does_not_take_damaged_rosters_for_none(nodes: Path) -> None:
-    rosters = nodes / "relay1/pins/r01.rosters"
-    rosters.write_bytes(bytes(rosters.stat().st_size))
-    demand_the_datum_or_a_refusal("relay", nodes / "relay1")
+@pytest.mark.parametrize("damage", ["zeroed", "cut short", "missing"])
+@pytest.mark.parametrize(
+    ("role", "name", "file"),
+    [("relay", "relay1", "pins/r01.rosters"), ("witness", "w1", "identity.r01.rosters")],
+)
+def test_an_upgraded_server_does_not_take_damaged_rosters_for_none(nodes, role, name, file, damage):
+    rosters = nodes / name / file
+    text = rosters.read_bytes()
+    rosters.unlink()
+    if damage != "missing":
+        rosters.write_bytes(bytes(len(text)) if damage == "zeroed" else text.split(b"\n")[0][:40])
+    for _ in range(2):
+        demand_the_datum_or_a_refusal(role, nodes / name)
 
 
-@pytest.mark.xfail(strict=True, raises=WithoutItsDatum, reason="the restore's own pin vouches")
-def test_known_issue_a_backup_of_the_last_release_gives_no_level_without_its_datum(nodes) -> None:
+def test_a_backup_of_the_last_release_gives_no_level_without_its_datum(nodes) -> None:
     restore(FIXTURES / "format-10.backup", nodes / "w2")
     demand_the_datum_or_a_refusal("witness", nodes / "w2")
 
 
-@pytest.mark.xfail(strict=True, raises=WithoutItsDatum, reason="it reads only those at the pin")
-def test_known_issue_a_backup_has_the_rosters_that_lie_beside_the_history(nodes: Path) -> None:
+def test_a_backup_has_the_rosters_that_lie_beside_the_history(nodes: Path) -> None:
     restore(back_up(nodes / "w1"), nodes / "w2")
     with alone("witness", nodes / "w2") as server:
         assert get_json(server + READING)["datum"] == "NAVD88"
@@ -101,8 +97,7 @@ def test_known_issue_a_backup_has_the_rosters_that_lie_beside_the_history(nodes:
     demand_the_datum_or_a_refusal("witness", nodes / "w3")
 
 
-@pytest.mark.xfail(strict=True, raises=Withheld, reason="the mark is written before the rosters")
-def test_known_issue_a_failed_first_start_after_the_upgrade_loses_no_rosters(nodes: Path) -> None:
+def test_a_failed_first_start_after_the_upgrade_loses_no_rosters(nodes: Path) -> None:
     # Root may read a file of any mode, but not a link to itself.
     mark = nodes / "r01-s01/identity.r01.mark"
     aside = mark.rename(nodes / "mark")
@@ -111,12 +106,10 @@ def test_known_issue_a_failed_first_start_after_the_upgrade_loses_no_rosters(nod
     assert failed.returncode == 1
     aside.replace(mark)
     with alone("station", mark.parent) as server:
-        if status_of(server + READING) == HTTPStatus.SERVICE_UNAVAILABLE:
-            raise Withheld
+        assert status_of(server + READING) == HTTPStatus.OK
 
 
-@pytest.mark.xfail(strict=True, raises=Withheld, reason="the gate covers the alerts' routes too")
-def test_known_issue_a_relay_without_its_rosters_still_gives_its_saved_warnings(nodes) -> None:
+def test_a_relay_without_its_rosters_still_gives_its_saved_warnings(nodes) -> None:
     def statuses_of_its_warnings() -> set[int]:
         with alone("relay", nodes / "relay1") as server:
             feed = get(f"{server}/alerts.atom").decode()
@@ -126,12 +119,10 @@ def test_known_issue_a_relay_without_its_rosters_still_gives_its_saved_warnings(
 
     assert statuses_of_its_warnings() == {HTTPStatus.OK}
     (nodes / "relay1/data/r01/rosters").write_bytes(b"a damaged file")
-    if statuses_of_its_warnings() != {HTTPStatus.OK}:
-        raise Withheld
+    assert statuses_of_its_warnings() == {HTTPStatus.OK}
 
 
-@pytest.mark.xfail(strict=True, raises=WithoutItsDatum, reason="its path names no reach")
-def test_known_issue_a_relay_without_its_rosters_gives_no_level_by_position(tmp_path) -> None:
+def test_a_relay_without_its_rosters_gives_no_level_by_position(tmp_path) -> None:
     with small_basin(tmp_path, period_ms=500, delta_ms=35) as basin:
 
         def order(*rows: str) -> None:
@@ -157,17 +148,17 @@ def test_known_issue_a_relay_without_its_rosters_gives_no_level_by_position(tmp_
         span = "/".join(it.isoformat().replace("+00:00", "Z") for it in times)
         with alone("relay", relay) as server:
             levels = f"{server}/v1/edr/collections/levels"
-            by_name = status_of(f"{levels}/locations/r01?datetime={span}")
-            assert by_name == HTTPStatus.SERVICE_UNAVAILABLE
-            by_position = f"{levels}/position?coords=POINT(-99.16%2030.05)&datetime={span}"
-            if status_of(by_position) != HTTPStatus.SERVICE_UNAVAILABLE:
-                served = json.dumps(get_json(by_position))
-                if str(reading["level_mm"]) in served and "NAVD88" not in served:
-                    raise WithoutItsDatum(served)
+            for url in [
+                f"{levels}/locations/r01?datetime={span}",
+                f"{levels}/locations/r%30%31?datetime={span}",
+                f"{levels}/position?coords=POINT(-99.16%2030.05)&datetime={span}",
+                f"{server}/v1/reaches/r%30%31/epochs/{reading['epoch']}/reports",
+                f"{server}/v1/reaches/r%30%31/reports?from=1&to=1&raw=yes",
+            ]:
+                assert status_of(url) == HTTPStatus.SERVICE_UNAVAILABLE, url
 
 
-@pytest.mark.xfail(strict=True, raises=Withheld, reason="it takes its own new mark for a loss")
-def test_known_issue_a_station_that_has_left_serves_its_history_after_the_upgrade(tmp_path) -> None:
+def test_a_station_that_has_left_serves_its_history_after_the_upgrade(tmp_path) -> None:
     with small_basin(tmp_path, period_ms=500, delta_ms=35) as basin:
         basin.up()
         reading = f"/v1/reaches/r01/epochs/{basin.next_outcome()['epoch']}"
@@ -187,5 +178,4 @@ def test_known_issue_a_station_that_has_left_serves_its_history_after_the_upgrad
     (leaver / "data/format-11").rename(leaver / "data/format-10")
     for name in ["format-11", "rosters"]:
         (leaver / "data/r01/archive" / name).unlink()
-    if status_alone() == HTTPStatus.SERVICE_UNAVAILABLE:
-        raise Withheld
+    assert status_alone() == HTTPStatus.OK

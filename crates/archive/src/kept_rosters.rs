@@ -7,7 +7,7 @@
 //! A reach without amendments has the file too. So if it is lost, a server knows that it may lack a change of
 //! datum. It then serves no reading until it has heard from its peers, who would have given it the rosters.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -15,9 +15,11 @@ use std::sync::atomic::Ordering::SeqCst;
 use bytes::Bytes;
 
 use crate::durable::{self, PUBLIC_MODE};
+use crate::saved::Saved;
 use crate::store::files::at;
 use crate::{Archive, StoreError, lock, saved};
 
+const NAME: &str = "rosters";
 /// Marks an archive that has had that file, or is known to lack rosters. It comes second, or a power cut during
 /// the upgrade would pass for a loss.
 const MARKER: &str = "format-11";
@@ -44,21 +46,28 @@ impl Keeping {
     }
 }
 
+fn read(dir: &Path) -> Saved<Vec<Bytes>> {
+    let decode = |bytes: &[u8]| {
+        let (body, checksum) = bytes.split_last_chunk()?;
+        let amendments: Vec<Vec<u8>> = postcard::from_bytes(body).ok()?;
+        let is_sound = crc32fast::hash(body).to_le_bytes() == *checksum;
+        is_sound.then(|| amendments.into_iter().map(Bytes::from).collect())
+    };
+    saved::read(&dir.join(NAME), |it| decode(it).ok_or("its checksum is wrong"))
+}
+
+/// The amendments that an archive's directory is known to hold, not yet checked. It changes no file.
+pub fn rosters_on_disk(dir: &Path) -> Result<Vec<Bytes>, StoreError> {
+    Ok(read(dir).unless_damaged()?.unwrap_or_default())
+}
+
 impl Archive {
     fn rosters_path(&self) -> PathBuf {
-        self.dir().join("rosters")
+        self.dir().join(NAME)
     }
 
     fn read_rosters(&self) -> Result<Option<Vec<Bytes>>, StoreError> {
-        let decode = |bytes: &[u8]| {
-            let (body, checksum) = bytes.split_last_chunk()?;
-            let amendments: Vec<Vec<u8>> = postcard::from_bytes(body).ok()?;
-            let is_sound = crc32fast::hash(body).to_le_bytes() == *checksum;
-            is_sound.then(|| amendments.into_iter().map(Bytes::from).collect())
-        };
-        let file =
-            saved::read(&self.rosters_path(), |it| decode(it).ok_or("its checksum is wrong"));
-        Ok(file.or_set_aside()?)
+        Ok(read(self.dir()).or_set_aside()?)
     }
 
     fn write_rosters(&self, amendments: &[impl AsRef<[u8]>]) -> Result<(), StoreError> {
@@ -135,6 +144,9 @@ impl Archive {
     pub(crate) fn trust_its_rosters(&self) {
         if self.keeping().is_in_doubt.swap(false, SeqCst) {
             self.signal_change();
+            // The callers must not wait for the disk, and a server that has left may never get another page.
+            let archive = self.clone();
+            std::thread::Builder::new().spawn(move || archive.keep_rosters()).ok();
         }
     }
 

@@ -1,6 +1,6 @@
 //! Asking sources for the reports, and the old vouchers, that no stream has brought.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
@@ -119,6 +119,8 @@ pub async fn fill(reach: &Arc<Reach>, source: &str, ages: Range<u64>, turns: Opt
     // first source to answer may leave some out.
     let (stopped, started) = (reach.archive.newest(0..=Epoch::MAX), reach.archive.open_epoch());
     let mut doubted = stopped.map_or(0..0, |it| it..started.saturating_add(1));
+    // By the last epoch of each file that could not be written.
+    let mut put_off = BTreeMap::<Epoch, Range<Epoch>>::new();
     loop {
         reach.parked.wait_for(source).await;
         let open = reach.archive.open_epoch();
@@ -143,10 +145,41 @@ pub async fn fill(reach: &Arc<Reach>, source: &str, ages: Range<u64>, turns: Opt
             Ok(Some(after)) => next = after,
             Ok(None) => {
                 next = end;
+                for epochs in put_off.values_mut() {
+                    epochs.start = epochs.start.max(open.saturating_sub(ages.end));
+                    fill_until_it_fails(reach, source, epochs, &doubted, turns).await;
+                }
+                put_off.retain(|_, it| !it.is_empty());
                 sleep(period.saturating_mul(RECENT_REPORT_EPOCHS as u32 / 4)).await;
+            }
+            // One file must not hold up the later ones.
+            Err(Untaken::Store(why)) => {
+                let last = *ReportFiles::span_of(next).end();
+                let epochs = put_off.entry(last).or_insert_with(|| {
+                    tracing::warn!(reach = %reach.archive.reach(), source, %why, "some reports are fetched later");
+                    next..next
+                });
+                let after = end.min(last.saturating_add(1));
+                (*epochs, next) = (epochs.start.min(next)..epochs.end.max(after), after);
+                sleep(LOOK_EVERY).await;
             }
             Err(why) => rest(reach, source, &why).await,
         }
+    }
+}
+
+/// Leaves the epochs that are still to do.
+async fn fill_until_it_fails(
+    reach: &Arc<Reach>,
+    source: &str,
+    epochs: &mut Range<Epoch>,
+    doubted: &Range<Epoch>,
+    turns: Option<&Semaphore>,
+) {
+    while epochs.start < epochs.end {
+        let filling = fill_first_gaps(reach, source, epochs.clone(), doubted.clone());
+        let Ok(after) = reach.disk.in_turn(turns, filling).await else { return };
+        epochs.start = after.unwrap_or(epochs.end);
     }
 }
 

@@ -329,6 +329,7 @@ fn asked_epochs(archive: &Archive, datetime: Option<&str>) -> Result<Range<Epoch
 }
 
 async fn series(archive: Archive, query: &Query) -> Answer {
+    super::outcomes::require_datums(&archive)?;
     let mut epochs = past(&archive, asked_epochs(&archive, query.datetime.as_deref())?).await?;
     while let Some(epoch) = newest_lacking(&archive, &epochs) {
         if epoch < archive.first_not_due() {

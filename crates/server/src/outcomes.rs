@@ -129,8 +129,9 @@ pub async fn all_latest(
 }
 
 /// The gate of every route that names a reach. While a server cannot tell the datums of its history, it
-/// answers only on the routes that are known to give no level.
-pub fn require_datums(archive: &Archive, route: &str) -> Result<(), Refusal> {
+/// answers only on the routes that are known to give no level, and on those of the saved alerts, which name
+/// their own datums.
+pub fn require_datums_on(route: &str, archive: &Archive) -> Result<(), Refusal> {
     const WITHOUT_LEVELS: [&str; 13] = [
         "key.pem",
         "roster",
@@ -147,7 +148,16 @@ pub fn require_datums(archive: &Archive, route: &str) -> Result<(), Refusal> {
         "stages",
     ];
     let leaf = route.strip_prefix("/v1/reaches/{reach}/").and_then(|it| it.split('/').next());
-    if archive.lacks_rosters() && leaf.is_none_or(|it| !WITHOUT_LEVELS.contains(&it)) {
+    let is_of_alerts = route.starts_with("/alerts/") || route.ends_with("/alerts.atom");
+    if is_of_alerts || leaf.is_some_and(|it| WITHOUT_LEVELS.contains(&it)) {
+        return Ok(());
+    }
+    require_datums(archive)
+}
+
+/// For a route that finds its reach by other means than a name.
+pub fn require_datums(archive: &Archive) -> Result<(), Refusal> {
+    if archive.lacks_rosters() {
         return Err(Refusal::unavailable(
             "this server has lost its rosters, and has yet to get them back",
         ));

@@ -187,6 +187,9 @@ pub async fn held(
         api.require_relay()?;
     }
     require_its_files(&archive)?;
+    if let Some(files) = archive.report_files().filter(|_| archive.has_spare_reports()) {
+        files.list_again().map_err(unreadable)?;
+    }
     let (mut firsts, mut edition) = (Vec::new(), 0);
     if let Some(files) = archive.report_files() {
         // The edition first: a list that is newer than its edition can only earn a void receipt.

@@ -8,14 +8,15 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use axum::RequestExt;
 use axum::body::{Body, HttpBody};
-use axum::extract::{MatchedPath, Query, Request, State};
+use axum::extract::{MatchedPath, Query, RawPathParams, Request, State};
 use axum::middleware::Next;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 
 use super::answer::{Answer, Span};
-use super::outcomes::require_datums;
+use super::outcomes::require_datums_on;
 use super::progress::Progress;
 use super::shared::is_shared;
 use super::{Api, Origin};
@@ -40,9 +41,12 @@ pub async fn take_turns(State(api): State<Arc<Api>>, mut request: Request, next:
     let route =
         request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str).to_owned();
     let (route, origin) = (route.as_str(), request.extensions().get::<Origin>().copied());
-    let mut named = request.uri().path().split(['/', '.']).filter_map(|it| it.parse().ok());
-    let reach = named.find(|it| api.archives.contains_key(it));
-    reach.iter().try_for_each(|it| require_datums(&api.archives[it], route))?;
+    // As the handlers read it, whatever its spelling.
+    let params = request.extract_parts::<RawPathParams>().await.ok();
+    let named = params.iter().flatten().find(|(name, _)| *name == "reach");
+    let reach =
+        named.and_then(|(_, it)| it.parse().ok()).filter(|it| api.archives.contains_key(it));
+    reach.iter().try_for_each(|it| require_datums_on(route, &api.archives[it]))?;
     let progress = request.extensions().get::<Progress>();
     let Some((progress, origin)) =
         progress.filter(|_| !PROMPT_ROUTES.contains(&route)).cloned().zip(origin)

@@ -5,8 +5,8 @@
 **How it showed.** A station or witness of data format 10 failed its first start, since it could not read its state, mark, parts or log. Once that was mended, it answered 503 for its history while it was alone.
 A real power cut 12 to 20 ms into the first start did the same. The rosters beside the history brought this bug.
 
-**Cause.** `Archive::kept_rosters` writes the mark `format-11` before anything has written `rosters`.
+**Cause.** `Archive::kept_rosters` wrote the mark `format-11` before anything had written `rosters`.
 
-**Fix.** Open. That of bug 1401.
+**Fix.** That of bug 1401.
 
-**Test.** `test_known_issue_a_failed_first_start_after_the_upgrade_loses_no_rosters` in `interop/test_lost_rosters.py`.
+**Test.** `test_a_failed_first_start_after_the_upgrade_loses_no_rosters` in `interop/test_lost_rosters.py`.

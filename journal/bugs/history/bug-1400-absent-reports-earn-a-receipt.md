@@ -6,8 +6,10 @@
 The directories came back before the witnesses next asked, and all five deleted the file. No server had any of 18 sampled reports. Without the fault the relay had all 18. That breaks P122 and P13. Commit 5bd9af3 does the same.
 With the whole data directory covered, the files stayed, but the running witnesses still denied those reports 45 s after its return.
 
-**Cause.** `ReportFiles::read` in `crates/archive/src/reports/files.rs` takes a file that it lists, and that is missing, for an empty one. Neither that nor `reopen` begins an edition.
+**Cause.** `ReportFiles::read` in `crates/archive/src/reports/files.rs` took a file that it listed, and that was missing, for an empty one. Neither that nor `reopen` began an edition.
 
-**Fix.** Open. Fail that read, and begin an edition. Begin one in `reopen` too.
+**Fix.** That read fails. A witness lists its directory again then, when a relay asks what it holds, and before it deletes. Other files, or another directory on that path, begin an edition, and so does `reopen`. `crates/archive/tests/absent_reports.rs` tries four kinds of absence.
 
-**Test.** `test_known_issue_reports_that_are_away_for_a_while_earn_no_receipt` in `interop/test_absent_report_files.py`.
+**Cost.** One `stat` for each write of reports, and one listing for each of those questions.
+
+**Test.** `test_reports_that_are_away_for_a_while_earn_no_receipt` in `interop/test_absent_report_files.py`.

@@ -4,8 +4,8 @@
 
 **How it showed.** A relay of data format 10 started alone, with `pins/r01.rosters` zeroed or missing. It served levels on NAVD88 with no datum, at that start and the next. That breaks P121 and D8.
 
-**Cause.** `load_rosters` in `crates/node/src/keys.rs` ends at any damage without saying so. `add_saved_rosters` then finds that each of no amendments is genuine.
+**Cause.** `load_rosters` in `crates/node/src/keys.rs` ends at any damage without saying so. `add_saved_rosters` then found that each of no amendments is genuine.
 
-**Fix.** Open. Let the reader tell of damage. For a missing file, compare the rosters with the one that the pinned voucher names.
+**Fix.** `crates/node/src/saved_rosters.rs` doubts a file that has lines after its last sound one. It also compares the newest generation with that of a relay's voucher, or of a witness's spare head of the log. A station has neither, so it still takes a missing file for none until its saved state has been read.
 
-**Test.** `test_known_issue_an_upgraded_relay_does_not_take_damaged_rosters_for_none` in `interop/test_lost_rosters.py`.
+**Test.** `test_an_upgraded_server_does_not_take_damaged_rosters_for_none` in `interop/test_lost_rosters.py`.

@@ -5,8 +5,8 @@
 **How it showed.** A backup by commit 5bd9af3 was restored at a witness that had only the charter. Alone, it served levels on NAVD88 with no datum. That breaks P121 and D8.
 Also, that commit calls a new backup "damaged after byte 122", since its header has not changed.
 
-**Cause.** The restore pins the key, and makes an archive without the mark `format-11`. A pin beside such an archive counts as proof that no roster is lacking.
+**Cause.** The restore pins the key, and makes an archive without the mark `format-11`. A pin beside such an archive counted as proof that no roster is lacking.
 
-**Fix.** Open. Give every backup the record of rosters, even an empty one. Mark the archive when a backup has none.
+**Fix.** The start compares its newest generation with that of the backup's proof of the key, as in bug 1404. Marking every restore without rosters as lost was rejected: a reach that was never amended would then be withheld for nothing.
 
-**Test.** `test_known_issue_a_backup_of_the_last_release_gives_no_level_without_its_datum` in `interop/test_lost_rosters.py`.
+**Test.** `test_a_backup_of_the_last_release_gives_no_level_without_its_datum` in `interop/test_lost_rosters.py`.

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::ops::RangeInclusive;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -67,6 +67,8 @@ pub struct ReportFiles {
     seats: usize,
     /// The numbers of the files that exist.
     numbers: Mutex<BTreeSet<u64>>,
+    /// Which directory they were listed in, since a disk may be mounted on its path, or taken away.
+    listed_in: Mutex<Option<(u64, u64)>>,
     /// No file has a report of this epoch or a later one.
     end: AtomicU64,
     /// Those that were written since their last sync.
@@ -86,14 +88,11 @@ pub struct ReportFiles {
 impl ReportFiles {
     pub(super) fn open(dir: &Path, seats: usize) -> Result<Self, StoreError> {
         fs::create_dir_all(dir).map_err(at(dir))?;
-        let numbers = BTreeSet::from_iter(list(dir, REPORTS)?);
-        Ok(Self {
-            end: numbers
-                .last()
-                .map_or(0, |it| it.saturating_add(1).saturating_mul(FILE_EPOCHS))
-                .into(),
-            inherited: numbers.clone().into(),
-            numbers: numbers.into(),
+        let files = Self {
+            end: AtomicU64::default(),
+            inherited: Mutex::default(),
+            numbers: Mutex::default(),
+            listed_in: Mutex::default(),
             named: Mutex::default(),
             doubted: Mutex::default(),
             unsynced: Mutex::default(),
@@ -102,17 +101,45 @@ impl ReportFiles {
             edition: OsRng.next_u64().into(),
             dir: dir.into(),
             seats,
-        })
+        };
+        files.list_again().map(|()| files)
     }
 
-    /// Goes by the files that the directory holds now.
+    /// After a write has failed. The directory may have been emptied, or replaced with an older copy.
     pub(crate) fn reopen(&self) -> Result<(), StoreError> {
-        let (_writing, anew) = (lock(&self.writing), Self::open(&self.dir, self.seats)?);
-        let numbers = lock(&anew.numbers).clone();
-        lock(&self.unsynced).retain(|it| numbers.contains(it));
-        self.end.fetch_max(anew.end.load(SeqCst), SeqCst);
-        (*lock(&self.numbers), *lock(&self.named)) = (numbers, None);
+        let _writing = lock(&self.writing);
+        self.begin_an_edition();
+        *lock(&self.named) = None;
+        fs::create_dir_all(&self.dir).map_err(at(&self.dir))?;
+        self.list_while_writing()?;
         self.vouchers.save_the_lost()
+    }
+
+    /// Goes by the files that the directory holds now. If they are other ones, that voids the receipts so far.
+    pub fn list_again(&self) -> Result<(), StoreError> {
+        let _writing = lock(&self.writing);
+        self.list_while_writing()
+    }
+
+    fn list_while_writing(&self) -> Result<(), StoreError> {
+        let (inode, listed) = (self.inode()?, BTreeSet::from_iter(list(&self.dir, REPORTS)?));
+        let has_moved = lock(&self.listed_in).replace(inode) != Some(inode);
+        let known = lock(&self.numbers).clone();
+        if has_moved || listed != known {
+            self.begin_an_edition();
+            let end =
+                listed.last().map_or(0, |it| it.saturating_add(1).saturating_mul(FILE_EPOCHS));
+            self.end.fetch_max(end, SeqCst);
+            lock(&self.unsynced).retain(|it| listed.contains(it));
+            lock(&self.inherited)
+                .extend(listed.iter().filter(|it| has_moved || !known.contains(it)));
+            (*lock(&self.numbers), *lock(&self.named)) = (listed, None);
+        }
+        Ok(())
+    }
+
+    fn inode(&self) -> Result<(u64, u64), StoreError> {
+        fs::metadata(&self.dir).map(|it| (it.dev(), it.ino())).map_err(at(&self.dir))
     }
 
     /// Names the old reports that a witness holds. A receipt counts only for the edition that was copied,
@@ -195,7 +222,10 @@ impl ReportFiles {
         }
         let path = path(&self.dir, epoch / FILE_EPOCHS, REPORTS);
         let entries = saved::read_part(&path, |file| entries(file, self.seats_in(file)?, epoch))?;
-        let entries = entries.unwrap_or_default();
+        let Some(entries) = entries else {
+            self.list_again()?;
+            return Err(at(&path)(io::ErrorKind::NotFound.into()));
+        };
         let seats = entries.chunks(ENTRY_BYTES).zip(&roster.stations);
         let of = (epoch, roster.annex.scale);
         Ok(seats.filter_map(|(entry, station)| decode(of, station.key, entry)).collect())
@@ -238,6 +268,9 @@ impl ReportFiles {
         let number = epoch / FILE_EPOCHS;
         let path = path(&self.dir, number, REPORTS);
         self.require_room().map_err(at(&self.dir))?;
+        if *lock(&self.listed_in) != Some(self.inode()?) {
+            self.list_while_writing()?;
+        }
         let (file, seats) = self.widened(&path, roster.stations.len()).map_err(at(&path))?;
         if lock(&self.numbers).insert(number) {
             // The file that was whole may have been lost.

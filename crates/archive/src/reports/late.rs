@@ -107,7 +107,9 @@ impl Archive {
         let (numbers, has_all_rosters) = (numbers(dir)?, self.is_current());
         let first = numbers.iter().position(|it| *it == cursor.file).unwrap_or(0);
         for &file in &numbers[first..] {
-            let bytes = saved::bytes(&path(dir, file, EXTENSION))?.unwrap_or_default();
+            let path = path(dir, file, EXTENSION);
+            let bytes =
+                saved::bytes(&path)?.ok_or_else(|| at(&path)(io::ErrorKind::NotFound.into()))?;
             let lines = lines::records_in::<Line>(&bytes, |_| true);
             let skipped = if file == cursor.file { cursor.skip } else { 0 };
             answer.next = LateCursor { file, skip: lines.len() };

@@ -7,7 +7,7 @@
 use basin_api::wire::Copied;
 use basin_reading::Epoch;
 
-use super::{Keeper, late};
+use super::{Keeper, ReportFiles, late};
 use crate::{Archive, StoreError, now_ms};
 
 /// So many epochs' reports stay though they are copied: a day at the usual period, and 37 MB for 30 stations.
@@ -81,6 +81,7 @@ impl Archive {
 
     /// The caller has verified that every relay has copied so much of this edition.
     pub fn delete_copied_reports(&self, edition: u64, copied: Copied) -> Result<(), StoreError> {
+        self.report_files().map_or(Ok(()), ReportFiles::list_again)?;
         let Some(files) = self.report_files().filter(|it| it.edition() == edition) else {
             return Ok(());
         };

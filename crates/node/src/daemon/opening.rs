@@ -9,6 +9,7 @@ use basin_protocol::roster::Rosters;
 use basin_protocol::statement::encode;
 use basin_protocol::{Identity, Role, Setup};
 
+use crate::saved_rosters::saved_amendments;
 use crate::store::{Disk, SharedLog, Store};
 use crate::{clock, keys};
 
@@ -40,13 +41,14 @@ impl Opening {
         let Self { role, state_dir, pin_path, rosters, archive, identity, .. } = self;
         basin_protocol::saved::check(&saved)
             .with_context(|| format!("cannot use {}", state_dir.display()))?;
+        let learned = saved_amendments(&pin_path, archive.dir())?;
         let disk = Disk::open((store, &mut saved), archive, pin_path.clone())?;
         let amendments = rosters.since(1).iter().filter_map(|roster| roster.amendment.as_ref());
         let amendments = amendments.map(|amendment| encode(amendment).into());
         let setup = Setup {
             role,
             charter: Arc::unwrap_or_clone(rosters.charter().shared()),
-            amendments: amendments.chain(keys::load_rosters(&pin_path)?).collect(),
+            amendments: amendments.chain(learned).collect(),
             identity,
             pinned_key: keys::load_pin(&pin_path)?,
             pinned_mark,

@@ -14,7 +14,7 @@ use basin_api::client::Client;
 use basin_api::wire::text::Text;
 use basin_archive::Archive;
 use basin_archive::snapshot::{outcomes_on_disk, pages_on_disk};
-use basin_node::keys::{add_kept_rosters, load_first_epoch, load_pin, pin_path, save_pin};
+use basin_node::keys::{load_first_epoch, load_pin, pin_path, save_pin};
 use basin_node::{Charters, Home, WitnessConfig};
 use basin_protocol::consensus::Settled;
 use basin_protocol::log;
@@ -43,7 +43,7 @@ pub fn make(config: &Path, output: &Path) -> Result<()> {
         let (id, charter) = (rosters.charter().reach, rosters.charter().scope);
         let pin = pin_path(home.identity, id);
         let (key, dir) = (load_pin(&pin)?, home.archive_dir(id));
-        add_kept_rosters(&mut rosters, &pin)?;
+        home.add_saved_rosters(&mut rosters)?;
         let newest = rosters.newest();
         // It owes the history of an open reach that has ever seated it.
         let counted = rosters.since(if newest.is_open() { 0 } else { newest.generation });
@@ -68,7 +68,15 @@ pub fn make(config: &Path, output: &Path) -> Result<()> {
         let (first_epoch, now) = (load_first_epoch(&pin), reach.schedule.epoch_at(now_ms()));
         // It is read first, since the backup must reach the newest page that it names.
         let proof = home.proof_of_key(id)?.map(Record::ProofOfKey);
-        let amendments = rosters.since(1).iter().filter_map(|it| it.amendment.as_ref().map(encode));
+        // A restored witness would take some of the rosters for all.
+        let has_all = home.generation_seen(&rosters)? <= rosters.newest().generation;
+        if !has_all {
+            note(format_args!(
+                "warning: {id}: it lacks rosters, so a restore needs another witness"
+            ));
+        }
+        let known = rosters.since(1).iter().filter(|_| has_all);
+        let amendments = known.filter_map(|it| it.amendment.as_ref().map(encode));
         let mut tally = copy(reach, first_epoch, amendments.collect(), &dir, &mut writer)?;
         if let Some(proof) = proof {
             tally.count(&proof);
