@@ -5,7 +5,7 @@ use std::ops::Range;
 use basin_adversary::sim::Plan;
 use basin_protocol::log::Deed;
 use basin_protocol::orders::Wait;
-use basin_protocol::roster::{Calibration, Table};
+use basin_protocol::roster::{Calibration, Gauge, Table};
 use basin_reading::Page;
 
 use super::*;
@@ -154,6 +154,25 @@ fn o11_a_datum_that_has_waited_for_gauges_and_is_settled_late_has_no_reading_on_
     let date = world.await_enactment();
     assert!(date < outage.end - 3, "the record was not late");
     assert!((date..outage.end).all(|it| !world.readings(it).contains_key(&STAGE_MM)));
+}
+
+#[test]
+fn o11_a_datum_counts_the_gauge_that_replaces_a_dead_one_once_that_has_levels() {
+    let (mut world, datum) = datum_that_lacks_a_gauge();
+    let Change::SwapStation { outgoing, incoming } = swap(&mut world, 0) else { unreachable!() };
+    let newcomer = (0..).find(|id| world.node(*id).member.key == incoming.key).unwrap();
+    world.set_gauge(newcomer, |_| None);
+    let name = datum.calibration().unwrap().datum.clone();
+    let gauge = Gauge { datum: name, table: table(1000), position: None }.into();
+    let swap = Change::SwapCalibrated { outgoing, incoming, gauge, bequest: Default::default() };
+    let steps = plan(&world, [datum, swap]);
+    send(&mut world, steps);
+    assert_signs(&mut world, 12, STAGE_MM);
+
+    world.set_gauge(newcomer, |_| Some(STAGE_MM));
+    assert!(world.run_until(2 * MINUTE_MS, |it| it.generation() == 2), "{:?}", world.steps());
+    world.run_epochs(4);
+    assert_signs(&mut world, 3, STAGE_MM + 1000);
 }
 
 #[test]

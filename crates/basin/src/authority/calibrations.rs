@@ -15,11 +15,12 @@ type Wish = (Option<usize>, Step);
 ///
 /// The calibration comes before the swaps, so a leaver needs a table on a new datum as the others do,
 /// unless it is `absent`. A reach's first datum can follow the swaps instead, since no table is needed before it.
+/// The flag says that it must.
 pub fn joined(
     wishes: Vec<Wish>,
     roster: &KnownRoster,
     absent: &BTreeSet<NodeKey>,
-) -> Result<Vec<Wish>> {
+) -> Result<(Vec<Wish>, bool)> {
     let (parts, mut others): (Vec<_>, Vec<_>) =
         wishes.into_iter().partition(|(_, it)| matches!(it.change, Change::Recalibrate(_)));
     let (mut whole, mut expiries) = (Calibration::default(), BTreeMap::new());
@@ -39,7 +40,8 @@ pub fn joined(
     };
     let leavers = others.iter().flat_map(|(_, it)| it.change.leaving_stations());
     let seated = leavers.filter_map(|key| roster.stations.iter().find(|it| it.key == *key));
-    if let Some(leaver) = Vec::from_iter(seated).into_iter().find(|it| is_silenced(&it.key)) {
+    let silenced = Vec::from_iter(seated).into_iter().find(|it| is_silenced(&it.key));
+    if let Some(leaver) = silenced {
         ensure!(
             roster.annex.datum.is_none(),
             "the new datum of {} would silence {} until it is swapped. Give it a table on that datum \
@@ -85,7 +87,7 @@ pub fn joined(
         let conditions = Conditions { expires_ms, ..Conditions::default() };
         others.insert(0, (parts[0].0, Step { change: whole.into(), conditions }));
     }
-    Ok(others)
+    Ok((others, silenced.is_some()))
 }
 
 fn leave_out(calibration: &mut Calibration, station: &NodeKey) {
@@ -105,20 +107,6 @@ pub fn after_vacating<'a>(change: &Change, others: impl IntoIterator<Item = &'a 
     left
 }
 
-/// Whether this calibration must follow the steps that seat stations and take them out: it names a
-/// newcomer, or it is a first datum that would silence a leaver.
-pub fn comes_last(calibration: &Calibration, roster: &KnownRoster, all: &[Change]) -> bool {
-    let is_first_datum = calibration.datum.is_some() && roster.annex.datum.is_none();
-    let mut leavers = all.iter().flat_map(Change::leaving_stations);
-    let is_silenced = |it: &NodeKey| {
-        roster.station_seat(it).is_some()
-            && !all.contains(&Change::Vacate(*it))
-            && calibration.tables.get(it).is_none_or(Option::is_none)
-    };
-    calibration.stations().any(|it| roster.station_seat(it).is_none())
-        || (is_first_datum && leavers.any(is_silenced))
-}
-
 /// Whether the tables of this step are for a reach that has this datum before it.
 fn fits(Step { change, conditions }: &Step, datum: Option<&Datum>) -> bool {
     let fits = |it: &Gauge| it.table.is_none() || Datum::are_same(it.datum.as_ref(), datum);
@@ -134,23 +122,37 @@ fn fits(Step { change, conditions }: &Step, datum: Option<&Datum>) -> bool {
 /// them. If the new rows change the datum, that ends those tables too.
 ///
 /// [`joined`] gives all tables the new list's datum. So a step whose tables are for a datum that the reach
-/// will not have is left out, as the witnesses would skip it.
-pub fn carried_over(mut steps: Vec<Step>, new: &[Change], roster: &Roster) -> Vec<Step> {
-    let datum_of = |change: &Change| change.calibration()?.datum.clone();
-    let mut theirs = roster.annex.datum.clone();
-    steps.retain_mut(|step| {
-        step.change = after_vacating(&step.change, new);
-        let is_kept = fits(step, theirs.as_ref()) && step.change != Calibration::default().into();
-        theirs = datum_of(&step.change).filter(|_| is_kept).or(theirs.take());
-        is_kept
-    });
+/// will not have is left out, as the witnesses would skip it. And while a datum waits, new tables could be
+/// for that one or for the one in force, so the rows must say which.
+pub fn carried_over(mut steps: Vec<Step>, new: &[Change], roster: &Roster) -> Result<Vec<Step>> {
+    steps.iter_mut().for_each(|it| it.change = after_vacating(&it.change, new));
+    let (ours, theirs) = (new.iter().rev().find_map(datum_of), keep_fitting(&mut steps, roster));
+    if ours.is_none() {
+        if let Some(waiting) = &theirs {
+            let mut calibrations = new.iter().filter_map(Change::calibration);
+            ensure!(
+                Datum::are_same(Some(waiting), roster.annex.datum.as_ref())
+                    || calibrations.all(|it| it.tables.values().all(Option::is_none)),
+                "an unfinished order sets the datum of {} to {:?}, and these rows do not say which \
+                 datum their tables are for. Add a row that sets that datum, or a `cancel` row",
+                roster.reach,
+                waiting.to_string()
+            );
+        }
+        // Nothing may hold up a `vacate`, so a calibration gives way if it then has too few tables.
+        let vacates = new.iter().filter(|it| matches!(it, Change::Vacate(_)));
+        let all = Vec::from_iter(vacates.chain(steps.iter().map(|it| &it.change)));
+        if all.len() > steps.len() && check_changes(roster, &all).is_err() {
+            steps.retain(|it| !matches!(it.change, Change::Recalibrate(_)));
+            keep_fitting(&mut steps, roster);
+        }
+    }
     let apart = |Step { change, conditions }| {
         let parts = parts(&change).into_iter();
         parts.map(move |change| Step { change, conditions: Conditions::clone(&conditions) })
     };
     let mut steps = Vec::from_iter(steps.into_iter().flat_map(apart));
-    let theirs = theirs.as_ref();
-    if new.iter().rev().find_map(datum_of).is_some_and(|it| !Datum::are_same(Some(&it), theirs)) {
+    if ours.is_some_and(|it| !Datum::are_same(Some(&it), theirs.as_ref())) {
         steps.retain_mut(|step| match &mut step.change {
             Change::Recalibrate(it) => {
                 it.tables.clear();
@@ -159,7 +161,22 @@ pub fn carried_over(mut steps: Vec<Step>, new: &[Change], roster: &Roster) -> Ve
             other => other.calibration().is_none(),
         });
     }
-    steps
+    Ok(steps)
+}
+
+fn datum_of(change: &Change) -> Option<Datum> {
+    change.calibration()?.datum.clone()
+}
+
+/// Returns the datum that the reach has after the steps that are kept.
+fn keep_fitting(steps: &mut Vec<Step>, roster: &Roster) -> Option<Datum> {
+    let mut datum = roster.annex.datum.clone();
+    steps.retain(|step| {
+        let is_kept = fits(step, datum.as_ref()) && step.change != Calibration::default().into();
+        datum = datum_of(&step.change).filter(|_| is_kept).or(datum.take());
+        is_kept
+    });
+    datum
 }
 
 /// What [`joined`] and the signer made this change of.
@@ -210,18 +227,27 @@ pub fn is_part_of(part: &Change, whole: &Change) -> bool {
 /// Refuses a list that stops a reach for want of tables, if only between two steps, and warns of one that
 /// silences a station.
 pub fn check(rosters: &Rosters, list: &List) -> Result<BTreeSet<String>> {
-    let (mut roster, mut warnings) = (Roster::clone(rosters.newest()), BTreeSet::new());
-    for Step { change, .. } in &list.steps {
-        roster = change.apply(&roster, roster.from_epoch.saturating_add(1))?;
-        warnings.extend(check_roster(rosters.newest(), &roster)?);
+    check_changes(rosters.newest(), &Vec::from_iter(list.steps.iter().map(|it| &it.change)))
+}
+
+fn check_changes(before: &Roster, changes: &[&Change]) -> Result<BTreeSet<String>> {
+    let (mut roster, mut warnings) = (before.clone(), BTreeSet::new());
+    for (index, change) in changes.iter().enumerate() {
+        // A list with a step that does not apply is refused elsewhere.
+        let Ok(next) = change.apply(&roster, roster.from_epoch.saturating_add(1)) else { continue };
+        roster = next;
+        warnings.extend(check_roster(before, &roster, &changes[index + 1..])?);
     }
     Ok(warnings)
 }
 
-fn check_roster(before: &Roster, after: &Roster) -> Result<Option<String>> {
+/// A seat that a `later` step fills counts as reporting. [`joined`] lets its leaver lack a table only if it
+/// is absent, and so reports nothing as it is.
+fn check_roster(before: &Roster, after: &Roster, later: &[&Change]) -> Result<Option<String>> {
+    let is_replaced = |key| later.iter().filter_map(|it| it.swap()).any(|(it, _)| *it == key);
     let seated = after.stations.iter().filter(|it| !it.is_vacant());
     let (silent, reporting): (Vec<_>, Vec<_>) =
-        seated.partition(|it| after.annex.awaits_table(&it.key));
+        seated.partition(|it| after.annex.awaits_table(&it.key) && !is_replaced(it.key));
     let was_silent = |key: &NodeKey| {
         before.annex.awaits_table(key) && before.stations.iter().any(|it| it.key == *key)
     };

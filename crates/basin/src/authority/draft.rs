@@ -96,7 +96,7 @@ pub fn draft(
     if let Some(last) = last {
         let mut kept = Vec::from_iter(kept.iter().map(|it| unfinished[*it].clone()));
         kept.iter_mut().for_each(|it| it.conditions.expires_ms = Some(last.expiry_ms(it)));
-        let kept = calibrations::carried_over(kept, &asked, &register.newest());
+        let kept = calibrations::carried_over(kept, &asked, &register.newest())?;
         drafter.wishes.splice(..0, kept.into_iter().map(|step| (None, step)));
         if let Some(without) = standing.unfinished_erasure() {
             drafter.without.extend(without);
@@ -388,11 +388,9 @@ impl Drafter<'_> {
     }
 
     fn finish(mut self, number: u64, expires_ms: u64) -> Result<List> {
-        self.wishes =
+        let is_late;
+        (self.wishes, is_late) =
             calibrations::joined(self.wishes, &self.register.newest(), &self.standing.absent)?;
-        let all = Vec::from_iter(self.wishes.iter().map(|(_, it)| it.change.clone()));
-        let comes_last = |it| calibrations::comes_last(it, &self.register.newest(), &all);
-        let is_late = all.iter().any(|it| matches!(it, Change::Recalibrate(it) if comes_last(it)));
         // O6: a dead leaver holds up the erasure for which a living one must wait, so it goes first.
         self.wishes.sort_by_key(|(_, step)| match (&step.change, step.change.swap()) {
             (Change::Vacate(_), _) => 0,

@@ -88,8 +88,11 @@ impl Review<'_> {
     fn enactment(&self, index: u8, skipped: Seats) -> Option<Enactment> {
         let (list, roster) = (self.log.list()?, self.rosters.newest());
         let step = list.statement.steps.get(usize::from(index))?;
+        let swaps = self.swaps_behind((step, index));
         let needed = self.ready.iter().filter(|Signed { statement: it, .. }| {
-            it.is_good(roster, self.time_ms) && needs_word_of(&step.change, roster, &it.author)
+            let mut steps = swaps.iter().map(|(swap, _)| *swap).chain([step]);
+            it.is_good(roster, self.time_ms)
+                && steps.any(|step| needs_word_of(&step.change, roster, &it.author))
         });
         let by_author = BTreeMap::from_iter(needed.map(|it| (it.statement.author, *it)));
         Some(Enactment {
@@ -141,7 +144,7 @@ impl Review<'_> {
         self.state.orders.list.is_some_and(|it| it.is_live(self.rosters.newest(), self.time_ms))
     }
 
-    fn has_expired(&self, index: u8, at_ms: u64) -> bool {
+    pub(super) fn has_expired(&self, index: u8, at_ms: u64) -> bool {
         self.log.list().is_some_and(|Signed { statement: list, .. }| {
             list.steps.get(usize::from(index)).is_some_and(|it| list.expiry_ms(it) <= at_ms)
         })
@@ -204,7 +207,7 @@ impl Review<'_> {
     }
 
     /// The date comes last, so that the operator is told of a wait that will not end by itself.
-    fn judge(&self, (step, index): (&Step, u8), next: &Roster) -> Result<(), Wait> {
+    pub(super) fn judge(&self, (step, index): (&Step, u8), next: &Roster) -> Result<(), Wait> {
         let roster = self.rosters.newest();
         // A waiver names the charter's stations, and is signed by the charter's authority (K2).
         let outdates_waivers = step.change.changes_a_station()
@@ -244,7 +247,7 @@ impl Review<'_> {
         }
         let waits_for_gauges = self.waits_for_gauges((step, index), next);
         if waits_for_gauges {
-            self.judge_gauges(step, next)?;
+            self.judge_gauges((step, index), next)?;
         }
         let has_come = roster.from_epoch <= roster.schedule.epoch_at(self.time_ms);
         wait_unless(has_come, || Wait::Date(roster.from_epoch))?;

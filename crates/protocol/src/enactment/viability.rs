@@ -33,9 +33,42 @@ impl Review<'_> {
             && !self.log.list().is_some_and(|it| it.statement.steps.iter().any(is_urgent))
     }
 
-    /// Enough stations of the next roster must have levels, and so must each newcomer.
-    pub(super) fn judge_gauges(&self, step: &Step, next: &Roster) -> Result<(), Wait> {
+    /// The swaps that follow this calibration, and no other unfinished step.
+    pub(super) fn swaps_behind(&self, (step, index): (&Step, u8)) -> Vec<(&Step, u8)> {
+        let (Change::Recalibrate(_), Some(list), Some(adopted)) =
+            (&step.change, self.log.list(), self.state.orders.list)
+        else {
+            return Vec::new();
+        };
+        let is_over = |it| {
+            adopted.enacted.with(adopted.skipped).contains(it) || self.has_expired(it, self.time_ms)
+        };
+        let is_behind = |(Step { change, conditions }, at): &(&Step, u8)| {
+            change.swap().is_some()
+                && !is_over(*at)
+                && conditions.after.iter().filter(|it| !is_over(**it)).eq([&index])
+        };
+        list.statement.steps.iter().zip(0..).filter(is_behind).collect()
+    }
+
+    /// Enough stations of the next roster must have levels, and so must each newcomer. A swap that waits
+    /// for this step alone counts as made, since it may be what replaces the dead gauge.
+    pub(super) fn judge_gauges(
+        &self,
+        (step, index): (&Step, u8),
+        next: &Roster,
+    ) -> Result<(), Wait> {
         let has_a_level = |it: &Member| self.word_of(&it.key).is_some_and(Ready::has_a_level);
+        let mut next = next.clone();
+        for (swap, at) in self.swaps_behind((step, index)) {
+            let was_listed = |it: &_| self.rosters.last_listing(it).is_some();
+            if swap.change.new_stations().all(has_a_level)
+                && self.judge((swap, at), self.rosters.newest()).is_ok()
+                && let Ok(it) = swap.apply(&next, next.from_epoch.saturating_add(1), was_listed)
+            {
+                next = it;
+            }
+        }
         let able = next.stations.iter().filter(|it| !it.is_vacant());
         let (reporting, mut silent): (Vec<_>, Vec<_>) =
             able.partition(|it| has_a_level(it) && !next.annex.awaits_table(&it.key));

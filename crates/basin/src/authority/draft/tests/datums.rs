@@ -74,3 +74,50 @@ fn a_list_is_refused_if_a_roster_in_its_middle_would_stop_the_reach() {
     let refusal = check(&[(register(), list)], &[]).unwrap_err().to_string();
     assert!(refusal.contains("fewer than 3 stations would be left"), "{refusal}");
 }
+
+/// ODN has just enough tables, and waits.
+fn datum_waits() -> Standing {
+    listed(plan_in(&calibrated(), &idle(), &survey("ODN", 1..=3, 900)).unwrap().list)
+}
+
+fn lacking(stations: &[u8]) -> Standing {
+    Standing { absent: stations.iter().map(|it| member(*it).key).collect(), ..idle() }
+}
+
+#[test]
+fn tables_must_name_their_datum_while_another_waits() {
+    let grow = vec![add("s6"), add("s7"), calibrate("s6", 110), calibrate("s7", 110)];
+    for rows in [vec![calibrate("s4", 110)], vec![swap("s3", "s6"), calibrate("s6", 110)], grow] {
+        let plan = |more| plan_in(&calibrated(), &datum_waits(), &[rows.clone(), more].concat());
+        let refusal = plan(vec![]).err().unwrap().to_string();
+        assert!(refusal.contains("do not say which datum"), "{refusal}");
+        let datum_after = |more| {
+            let annex = plan(more).unwrap().list.preview(calibrated().rosters()).unwrap().annex;
+            annex.datum.unwrap().to_string()
+        };
+        assert_eq!(datum_after(survey("ODN", 5..=5, 900)), "ODN");
+        assert_eq!(datum_after(survey("NAVD88", [], 0)), "NAVD88");
+        assert_eq!(datum_after(vec![Action::Cancel]), "NAVD88");
+    }
+}
+
+#[test]
+fn a_datum_that_a_vacate_leaves_with_too_few_tables_gives_way() {
+    let standing = datum_waits();
+    let draft = plan_in(&calibrated(), &standing, &[Action::Vacate("s2".into())]).unwrap();
+    assert_eq!(changes(&draft.list), [eviction()]);
+    assert_eq!(draft.succession.taken_back, changes(&standing.unfinished.unwrap()));
+}
+
+#[test]
+fn a_datum_comes_before_the_swaps_of_absent_stations_that_get_no_table() {
+    for register in [register(), calibrated()] {
+        for lost in [&[1][..], &[1, 2, 3]] {
+            let swaps = lost.iter().map(|it| swap(&format!("s{it}"), &format!("s{}", it + 5)));
+            let tables = (1..=5).map(|it| if lost.contains(&it) { it + 5 } else { it });
+            let rows = Vec::from_iter(swaps.chain(survey("ODN", tables, 900)));
+            let list = plan_in(&register, &lacking(lost), &rows).unwrap().list;
+            assert_eq!(silent(&register, &list), Vec::from_iter((0..=lost.len()).rev()));
+        }
+    }
+}
