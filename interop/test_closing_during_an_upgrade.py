@@ -16,11 +16,18 @@ class SplitWitnessesError(Exception):
     pass
 
 
+ASKS_TOO_SELDOM = pytest.mark.xfail(
+    strict=True, raises=SplitWitnessesError, reason="a ready witness asks every five minutes"
+)
+
+
 @pytest.mark.skipif(
     "FORMAT_12" not in os.environ, reason="name that release's program in FORMAT_12"
 )
-@pytest.mark.xfail(strict=True, raises=SplitWitnessesError, reason="it asks only every 5 minutes")
-def test_known_issue_the_order_waits_for_witnesses_of_a_reach_closed_since(tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_touched", [True, pytest.param(False, marks=ASKS_TOO_SELDOM)])
+def test_known_issue_the_order_waits_for_witnesses_of_a_reach_closed_since(
+    tmp_path, monkeypatch, is_touched
+):
     old, new = (tmp_path / f"wire-{version}/basin" for version in (12, 13))
     for source, program in (os.environ["FORMAT_12"], old), (BASIN, new):
         program.parent.mkdir()
@@ -44,6 +51,10 @@ def test_known_issue_the_order_waits_for_witnesses_of_a_reach_closed_since(tmp_p
             basin.command("swap", f"--out={leaver}", f"--in={newcomer}")
             basin.kill(leaver)
         basin.reread_cluster()
+        for name in ["w3", "w4", "w5"] if is_touched else []:
+            basin.config_file(name).touch()
+            log = basin.config_file(name).with_name("log")
+            wait_for("its refusal", lambda log=log: "r02 is closed" in log.read_text())
         try:
             basin.command("set", "--wire-version=13", "--timeout-s=10")
         except RigError as error:

@@ -17,18 +17,6 @@ ZEROS_MM = {"OLD": 1000, "NEW": 301_000}
 NO_STAGES = "--without-relay=relay1"
 
 
-class WrongDatumError(Exception):
-    pass
-
-
-class SoundOrderFailedError(Exception):
-    pass
-
-
-def known(raises: type[Exception], reason: str):
-    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
-
-
 @contextlib.contextmanager
 def steady(directory: Path, stations: int = 3) -> Iterator[SmallBasin]:
     (trace := directory / "trace.csv").write_text(f"seconds,level_mm\n0,{STAGE_MM}\n")
@@ -59,15 +47,6 @@ def order(basin: SmallBasin, rows: list[str], timeout_s: int = 60) -> None:
     basin.command("swap", f"--list={sheet(basin, rows)}", f"--timeout-s={timeout_s}", NO_STAGES)
 
 
-def demand(basin: SmallBasin, rows: list[str], known_words: str, timeout_s: int = 60) -> None:
-    try:
-        order(basin, rows, timeout_s)
-    except RigError as error:
-        if known_words in str(error):
-            raise SoundOrderFailedError(error) from error
-        raise
-
-
 def lose(basin: SmallBasin, *names: str) -> None:
     """Returns once they have been silent for long enough to count as absent."""
     for name in names:
@@ -89,51 +68,42 @@ def leave_a_datum_waiting(basin: SmallBasin) -> None:
         wait_for("its wait", lambda: "gauges" in str(get_json(status)["documents"]).lower())
 
 
-@known(WrongDatumError, "new tables take the datum of an unfinished step")
-def test_known_issue_tables_of_the_datum_in_force_are_not_given_one_that_waits(tmp_path):
+def test_tables_of_the_datum_in_force_are_not_given_one_that_waits(tmp_path):
     with steady(tmp_path) as basin:
         leave_a_datum_waiting(basin)
-        # To refuse these tables would be right too.
-        with contextlib.suppress(RigError):
+        with pytest.raises(RigError, match="which datum their tables are for"):
             order(basin, tables("OLD", 1, 2, 3), timeout_s=20)
         epoch = basin.next_outcome()["epoch"]
         reading = wait_for("a reading", lambda: (it := basin.latest())["epoch"] >= epoch and it)
-    if reading["level_mm"] != STAGE_MM + ZEROS_MM[reading["datum"]]:
-        raise WrongDatumError(reading)
+    assert (reading["datum"], reading["level_mm"]) == ("OLD", STAGE_MM + ZEROS_MM["OLD"])
 
 
-@known(SoundOrderFailedError, "what is left of the calibration fails the plan's check")
-def test_known_issue_a_datum_that_waits_stops_no_vacate(tmp_path):
+def test_a_datum_that_waits_stops_no_vacate(tmp_path):
     with steady(tmp_path) as basin:
         leave_a_datum_waiting(basin)
-        demand(basin, ["vacate,r01-s02,,,"], "stations would be left")
+        order(basin, ["vacate,r01-s02,,,"])
 
 
-@known(SoundOrderFailedError, "the swap follows the datum, which waits for the leaver's gauge")
-def test_known_issue_a_datum_does_not_wait_for_a_gauge_that_its_list_replaces(tmp_path):
+def test_a_datum_does_not_wait_for_a_gauge_that_its_list_replaces(tmp_path):
     with steady(tmp_path, stations=4) as basin:
         order(basin, to_datum("OLD", 1, 2, 3, 4))
         lose(basin, "r01-s02")
         rows = ["swap,r01-s02,r01-s05,,", *to_datum("NEW", 1, 2, 3, 5)]
-        demand(basin, rows, "waits for more gauges", timeout_s=20)
+        order(basin, rows, timeout_s=20)
 
 
-@pytest.mark.parametrize(
-    "is_dead",
-    [False, pytest.param(True, marks=known(SoundOrderFailedError, "the datum is put last"))],
-)
-def test_known_issue_a_first_datum_goes_with_the_swap_of_a_dead_station(tmp_path, is_dead):
+@pytest.mark.parametrize("is_dead", [False, True])
+def test_a_first_datum_goes_with_the_swap_of_a_dead_station(tmp_path, is_dead):
     with steady(tmp_path, stations=4) as basin:
         if is_dead:
             lose(basin, "r01-s01")
         rows = ["swap,r01-s01,r01-s05,,", *to_datum("NEW", 2, 3, 4, 5)]
-        demand(basin, rows, "is for another datum")
+        order(basin, rows)
 
 
-@known(SoundOrderFailedError, "the plan checks a middle roster of a reach that is dark anyway")
-def test_known_issue_a_dark_reach_is_rebuilt_on_a_new_datum(tmp_path):
+def test_a_dark_reach_is_rebuilt_on_a_new_datum(tmp_path):
     with steady(tmp_path) as basin:
         order(basin, to_datum("OLD", 1, 2, 3))
         lose(basin, "r01-s01", "r01-s02")
         rows = [f"rebuild,r01-s0{it},r01-s1{it},,despite-lost-disk" for it in (1, 2)]
-        demand(basin, rows + to_datum("NEW", 3, 11, 12), "stations would be left")
+        order(basin, rows + to_datum("NEW", 3, 11, 12))

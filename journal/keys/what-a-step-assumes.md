@@ -29,6 +29,7 @@ Witnesses prevote no level while the next record could begin a scale. They work 
 
 Only a calibration that silences a station waits, since no other can reduce the number of reports. No calibration waits for shares, since it changes no seat.
 A rebuild follows any calibration of its list, so that wait would have blocked the rebuild that ends it. The wait is therefore off for a step that a rebuild, a `vacate` or a closing must follow. A resize's wait for shares is never off.
+The wait also made a datum that waits for days an ordinary state, which later plans had not expected (bugs 1461 to 1463).
 
 The notice had a hole of its own. A calibration that waited for a `vacate` counted as not ready, though the `vacate` may expire with no record in between. It now counts as ready.
 

@@ -6,6 +6,6 @@
 
 **Cause.** The guard is in the new program's `basin check`. A witness of format 12 that has been told `ready` asks again only after five minutes. So the order must come within five minutes of the closing's enactment, which makes this rare.
 
-**Fix.** Open. Format 12 cannot be changed. Let the runbook's step 2 say to wait five minutes after any closing.
+**Fix.** Open: the program of format 12 decides when to ask, and cannot be changed. The runbook now says to close no reach during the upgrade. After a closing it says to `touch config.toml` at each witness, which makes it ask at once.
 
-**Tests.** `test_known_issue_the_order_waits_for_witnesses_of_a_reach_closed_since`, which needs the earlier program in `FORMAT_12`.
+**Tests.** `test_known_issue_the_order_waits_for_witnesses_of_a_reach_closed_since`, which needs the earlier program in `FORMAT_12`. It passes with that step, and is expected to fail without.

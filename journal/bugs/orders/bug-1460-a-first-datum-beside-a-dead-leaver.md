@@ -6,6 +6,8 @@
 
 **Cause.** `calibrations::joined` does not count an absent leaver as silenced, so it gives the newcomer's table the new datum. `comes_last` does count it, and puts the datum after the swap.
 
-**Fix.** Open. Decide the order once, in `joined`.
+**Fix.** `joined` alone decides the order, and `comes_last` is deleted.
 
-**Tests.** `test_known_issue_a_first_datum_goes_with_the_swap_of_a_dead_station`, which passes with a living leaver.
+**Tests.** `test_a_first_datum_goes_with_the_swap_of_a_dead_station`, which passes with a living leaver. `a_datum_comes_before_the_swaps_of_absent_stations_that_get_no_table`.
+
+**Cost.** None.

@@ -6,6 +6,8 @@
 
 **Cause.** `calibrations::joined` merges new tables into the unfinished step, and so gives them its datum. The merged step silenced nobody, so it no longer waited. The merge is old, but before the fix of bug 1009 such a step hardly ever waited. By the code, a newcomer's table gets the datum in the same way.
 
-**Fix.** Open. While an unfinished step changes the datum, refuse new tables unless their list names its datum or cancels that step.
+**Fix.** While an unfinished step changes the datum, a plan refuses new tables unless a row names their datum or cancels that step. To assume the datum in force would be as wrong, for an operator who adds the missing tables of the new one. `calibrate fit` now always writes the datum's row, which also labels tables that were fitted before a change of datum and are planned after it.
 
-**Tests.** `test_known_issue_tables_of_the_datum_in_force_are_not_given_one_that_waits`.
+**Tests.** `test_tables_of_the_datum_in_force_are_not_given_one_that_waits`. `tables_must_name_their_datum_while_another_waits` covers a refit, a swap and a growth.
+
+**Cost.** A list by hand needs one more row while a datum waits. A fitted list that is older than a change of datum orders the old datum back, as its plan shows. A list by hand without that row is still taken to be for the datum in force at its plan.

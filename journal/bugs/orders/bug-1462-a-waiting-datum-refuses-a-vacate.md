@@ -6,6 +6,8 @@
 
 **Cause.** Since the fix of bug 1003, a `vacate` takes only its station out of the calibration. What is left can fail `calibrations::check`, which refuses the whole list.
 
-**Fix.** Open. Leave out, and name, an unfinished calibration that a `vacate` makes unworkable.
+**Fix.** The plan leaves out an unfinished calibration that would fail the check after a new `vacate`, with the newcomers whose tables need its datum. It names them as cancelled.
 
-**Tests.** `test_known_issue_a_datum_that_waits_stops_no_vacate`.
+**Tests.** `test_a_datum_that_waits_stops_no_vacate`. `a_datum_that_a_vacate_leaves_with_too_few_tables_gives_way`.
+
+**Cost.** The datum must be ordered again, with more tables.

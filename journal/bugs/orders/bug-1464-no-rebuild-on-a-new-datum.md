@@ -6,6 +6,8 @@
 
 **Cause.** `calibrations::check` now judges every roster of a list. The one between the datum and the first heir has too few tables, though the reach is dark anyway.
 
-**Fix.** Open. In a middle roster, do not count as newly silent a station that is absent and leaves by the same list.
+**Fix.** The check counts a seat as reporting if a later step of the list fills it. A change of datum still needs a table for each leaver that runs, so this excuses only absent ones.
 
-**Tests.** `test_known_issue_a_dark_reach_is_rebuilt_on_a_new_datum`.
+**Tests.** `test_a_dark_reach_is_rebuilt_on_a_new_datum`. `a_datum_comes_before_the_swaps_of_absent_stations_that_get_no_table`.
+
+**Cost.** None.

@@ -176,6 +176,15 @@ fn o11_a_datum_counts_the_gauge_that_replaces_a_dead_one_once_that_has_levels() 
 }
 
 #[test]
+fn o11_a_closing_that_has_lapsed_does_not_end_a_datums_wait_for_gauges() {
+    let (mut world, datum) = datum_that_lacks_a_gauge();
+    let mut steps = plan(&world, [datum, Change::Close]);
+    steps[1].conditions.expires_ms = Some(1);
+    send(&mut world, steps);
+    assert_signs(&mut world, 12, STAGE_MM);
+}
+
+#[test]
 fn o11_a_closing_or_a_rebuild_does_not_wait_for_gauges_behind_a_datum() {
     for closes in [true, false] {
         let (mut world, datum) = datum_that_lacks_a_gauge();

@@ -181,6 +181,7 @@ fn o11_a_reach_that_is_too_steep_to_sign_is_calibrated_and_then_gets_a_new_stati
         &format!("Epoch;Time ms;Station;Level mm\r\n{}", String::from_iter(reports)),
     );
     rig.ok("calibrate fit b --reach r01 --only r01-s02 -o again reports.csv");
+    assert!(rig.read("again/list.csv").contains("set,r01,datum,NAVD88"));
     let new = table(&rig, "again", 1);
     assert!((new.level_mm(slipped_mm) - stage_mm(0)).abs() <= 5);
     let slip_mm = slipped_mm - old.stage_mm(stage_mm(0)).unwrap();

@@ -22,15 +22,16 @@ impl Review<'_> {
     /// Whether this step can leave the reach with too few reports. It does not wait for them if that would
     /// hold up a rebuild, a `vacate` or a closing, which must go on among dark stations.
     pub(super) fn waits_for_gauges(&self, (step, index): (&Step, u8), next: &Roster) -> bool {
-        let is_urgent = |it: &Step| {
+        let is_urgent = |(it, at): (&Step, u8)| {
             it.conditions.after.contains(&index)
+                && !self.has_expired(at, self.time_ms)
                 && (it.change.bequest().is_some()
                     || matches!(it.change, Change::Vacate(_) | Change::Close))
         };
         let silences = step.change.calibration().is_some()
             && silenced(self.rosters.newest(), next).next().is_some();
         (silences || step.change.resize().is_some())
-            && !self.log.list().is_some_and(|it| it.statement.steps.iter().any(is_urgent))
+            && !self.log.list().is_some_and(|it| it.statement.steps.iter().zip(0..).any(is_urgent))
     }
 
     /// The swaps that follow this calibration, and no other unfinished step.

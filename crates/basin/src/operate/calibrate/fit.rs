@@ -172,7 +172,9 @@ impl Args {
         let (reach, mut list, mut residuals) = (register.reach().to_string(), vec![], vec![]);
         let order =
             |action: &str, name: &str, value: &str| [action, &reach, name, value].map(String::from);
-        list.extend(self.datum.as_ref().map(|it| order("set", "datum", &it.to_string())));
+        // The reach's datum may change before the list is planned, so the list names that of its tables.
+        let datum = self.datum.clone().or(register.newest().annex.datum.clone());
+        list.extend(datum.map(|it| order("set", "datum", &it.to_string())));
         for (station, fit) in tables {
             let file = format!("table-{}.csv", station.replace('/', "%2F"));
             let points = fit.table.points().iter().map(|it| [it.0, it.1].map(|mm| mm.to_string()));
