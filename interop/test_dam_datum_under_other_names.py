@@ -1,5 +1,6 @@
 """A dam whose saved voucher is not under the name that it looks for first."""
 
+import json
 from pathlib import Path
 
 import pytest
@@ -7,11 +8,7 @@ import pytest
 from support.dam import BRACKETED, GOOD, OTHER_DATUM, run_dam
 from support.source import KEY_PEM, PERIOD_MS, SECRET, WITNESSES, ScriptedSource, epoch_now, reading
 from support.system import wait_for
-from support.witnesses import voucher
-
-
-class OtherDatumTaken(Exception):
-    """The controller is given a level on a datum that its set points are not on."""
+from support.witnesses import sign, voucher
 
 
 def quality_on(directory: Path, generation: int, datum: str) -> int:
@@ -30,24 +27,26 @@ def quality_on(directory: Path, generation: int, datum: str) -> int:
             return quality
 
 
-@pytest.mark.xfail(strict=True, raises=OtherDatumTaken, reason="only genuine files are inherited")
-def test_known_issue_a_renamed_dam_with_a_damaged_voucher_takes_no_new_datum(
-    tmp_path: Path,
+@pytest.mark.parametrize("fault", ["cut short", "another key"])
+@pytest.mark.parametrize("has_a_converted_neighbour", [False, True])
+def test_a_renamed_dam_with_a_damaged_voucher_takes_no_new_datum(
+    tmp_path: Path, fault: str, has_a_converted_neighbour: bool
 ) -> None:
-    assert quality_on(tmp_path, 1, "NGVD29") != OTHER_DATUM
-    saved = tmp_path / "r01.dam.toml.voucher.json"
-    (tmp_path / "r01.earlier.toml.voucher.json").write_text(saved.read_text()[:100])
-    saved.unlink()
-    if quality_on(tmp_path, 2, "NAVD88") != OTHER_DATUM:
-        raise OtherDatumTaken
+    old = voucher(SECRET, PERIOD_MS, 1, WITNESSES, "scale 1\ndatum NGVD29\n")
+    text = json.dumps(old | {"signature": sign(SECRET, [])})
+    saved = tmp_path / "r01.earlier.toml.voucher.json"
+    saved.write_text(text[:100] if fault == "cut short" else text)
+    if has_a_converted_neighbour:
+        new = voucher(SECRET, PERIOD_MS, 2, WITNESSES, "scale 2\ndatum NAVD88\n")
+        for name in ["r01.standby.toml.voucher.json", "r01.voucher.json"]:
+            (tmp_path / name).write_text(json.dumps(new))
+    assert quality_on(tmp_path, 2, "NAVD88") == OTHER_DATUM
 
 
-@pytest.mark.xfail(strict=True, raises=OtherDatumTaken, reason="version 0.3 finds no voucher")
-def test_known_issue_a_dam_that_is_rolled_back_takes_no_new_datum(tmp_path: Path) -> None:
+def test_a_dam_that_is_rolled_back_takes_no_new_datum(tmp_path: Path) -> None:
     assert quality_on(tmp_path, 1, "NGVD29") != OTHER_DATUM
     assert quality_on(tmp_path, 2, "NAVD88") == OTHER_DATUM
     # This program stands in for version 0.3, which reads only r01.voucher.json.
     for unread in list(tmp_path.rglob("r01.*.voucher.json")):
         unread.unlink()
-    if quality_on(tmp_path, 2, "NAVD88") != OTHER_DATUM:
-        raise OtherDatumTaken
+    assert quality_on(tmp_path, 2, "NAVD88") == OTHER_DATUM

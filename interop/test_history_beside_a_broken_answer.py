@@ -4,8 +4,6 @@ import threading
 from pathlib import Path
 from types import ModuleType
 
-import pytest
-
 from support.basin import small_basin
 from support.system import wait_for
 from test_lying_relays import client as client
@@ -16,8 +14,7 @@ class HistoryRefused(Exception):
     """`history` raised `MixedDatums` in a reach that never had a datum."""
 
 
-@pytest.mark.xfail(strict=True, raises=HistoryRefused, reason="a failed source's claim is counted")
-def test_known_issue_a_source_that_fails_cannot_make_up_a_datum(
+def test_a_source_that_fails_cannot_make_up_a_datum(
     tmp_path: Path, client: ModuleType
 ) -> None:
     has_answered = threading.Event()

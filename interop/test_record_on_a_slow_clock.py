@@ -1,7 +1,5 @@
 """The last station of a reach sees a flood, on a clock that is a few periods slow."""
 
-import pytest
-
 from test_records_and_clocks import SENDING_EPOCHS, STATIONS, CrestLost, River
 from test_records_and_clocks import river as river
 
@@ -22,8 +20,7 @@ def pass_a_crest_alone(river: River, slow_s: int) -> None:
         raise CrestLost
 
 
-@pytest.mark.xfail(strict=True, raises=CrestLost, reason="a slow station in touch saves no level")
-def test_known_issue_the_last_station_keeps_a_crest_on_a_slow_clock(river: River) -> None:
+def test_the_last_station_keeps_a_crest_on_a_slow_clock(river: River) -> None:
     pass_a_crest_alone(river, FOUR_PERIODS_S)
 
 

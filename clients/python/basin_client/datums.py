@@ -34,7 +34,7 @@ class Datums:
             datum = datum_of(row)
             self._claims[epoch].append(datum and datum.removeprefix("'"))
 
-    def doubted(self, frame: pd.DataFrame, answers: int) -> pd.DataFrame:
+    def doubted(self, frame: pd.DataFrame, sources: int) -> pd.DataFrame:
         """The rows that some source has not given, and whose datum makes the span mixed.
 
         The voucher denies that datum. But a calibration's first reading comes before its voucher,
@@ -48,7 +48,7 @@ class Datums:
             epoch
             for epoch, claims in named.items()
             if voucher.scale_from_epoch <= epoch
-            and len(self._claims[epoch]) < answers
+            and len(self._claims[epoch]) < sources
             and _plain(claims[0]) != _plain(voucher.datum)
         ]
         return frame[frame.epoch.isin(denied)]

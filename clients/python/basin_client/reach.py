@@ -134,7 +134,7 @@ class Reach:
         frame = frame.rename_axis("time").loc[first:last]
         # Sources that lack different epochs differ on a step's first.
         frame = frame[~(frame.time_ms // (step * 1000)).duplicated()] if step else frame
-        self._ask_again(datums, datums.doubted(frame, len(unknowns)), query)
+        self._ask_again(datums, datums.doubted(frame, len(self._sources)), query)
         frame = datums.named(frame)
         # The newest outcomes may just be on their way.
         due_ms = (time.time() - DISPUTE_S) * 1000

@@ -154,6 +154,34 @@ fn a_station_that_is_back_on_a_slow_clock_keeps_its_record_and_dates_no_new_leve
 }
 
 #[test]
+fn a_station_in_touch_on_a_slow_clock_keeps_a_crest_under_its_true_date() {
+    for slow_ms in [20_000, 100_000, 3_600_000] {
+        for others_are_up in [false, true] {
+            let (mut world, case) = (World::signing(Plan::of(6, 5)), (slow_ms, others_are_up));
+            let (signed, crest) = (watch(&mut world), world.run_epochs(3).end + 12);
+            (0..6).filter(|id| *id == STATION || !others_are_up).for_each(|id| world.crash(id));
+            world.set_clock(STATION, -slow_ms);
+            world.start(STATION);
+            for (level_mm, epochs) in [(1000, 12), (7000, 1), (1000, 5)] {
+                world.set_gauge(STATION, move |_| Some(level_mm));
+                world.run_epochs(epochs);
+            }
+            world.set_clock(STATION, 0);
+            (1..6).filter(|_| !others_are_up).for_each(|id| world.start(id));
+            world.run_epochs(20);
+            let signed = signed.borrow();
+            let date = signed.late.iter().find(|it| *it.1 == 7000).map(|it| *it.0);
+            let is_right = match others_are_up {
+                // An epoch with a reading needs no record.
+                true => signed.late.is_empty(),
+                false => date.is_some_and(|it| it.abs_diff(crest) <= 1),
+            };
+            assert!(is_right, "{date:?} for {crest} in {case:?}");
+        }
+    }
+}
+
+#[test]
 fn witnesses_whose_clocks_are_far_ahead_lose_no_crest() {
     for restarts in [false, true] {
         let mut world = World::signing(Plan::of(6, 5));

@@ -2,6 +2,7 @@
 //!
 //! The saved voucher names the datum that the dam keeps to.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
@@ -65,6 +66,9 @@ impl Pin {
 pub struct VoucherFile {
     dirs: [PathBuf; 2],
     name: String,
+    /// The first voucher that any dam has saved here is also under this name, which is all that version 0.3
+    /// reads. Without it, a dam that is rolled back would take whichever datum the reach has by then.
+    first_name: String,
 }
 
 const SUFFIX: &str = ".voucher.json";
@@ -84,7 +88,11 @@ fn date(saved: &Option<Vouched>) -> Option<Epoch> {
 impl VoucherFile {
     pub fn new(reach: ReachId, config: &Path, dirs: [PathBuf; 2]) -> Self {
         let config = config.file_name().unwrap_or_default().display();
-        Self { dirs, name: format!("{reach}.{config}{SUFFIX}") }
+        Self {
+            dirs,
+            name: format!("{reach}.{config}{SUFFIX}"),
+            first_name: format!("{reach}{SUFFIX}"),
+        }
     }
 
     fn newest_named(&self, name: &str) -> Option<Saved> {
@@ -92,20 +100,18 @@ impl VoucherFile {
         paths.map(read).max_by_key(|(_, it)| date(it))
     }
 
-    /// What a dam without a file of its own may have saved: under the name that version 0.3 gave it, or before its
-    /// configuration was renamed. Of several, the oldest is safe, since the reach can only have left its datum.
+    /// What a dam without a file of its own may have saved: under version 0.3, or before its configuration was
+    /// renamed. Of several, the oldest is safe, since the reach can only have left its datum. One that is not
+    /// genuine has no date, and may be the oldest.
     fn inherited(&self, pin: &Pin) -> Option<Saved> {
-        self.newest_named(&format!("{}{SUFFIX}", pin.reach)).or_else(|| {
-            let prefix = format!("{}.", pin.reach);
-            let is_a_voucher = |name: &str| name.starts_with(&prefix) && name.ends_with(SUFFIX);
-            let files = self.dirs.iter().flat_map(fs::read_dir).flatten().flatten();
-            let files = files.filter(|it| is_a_voucher(&it.file_name().to_string_lossy()));
-            let is_genuine = |it: &Vouched| pin.check(it.json.clone()).is_ok();
-            let saved = files.map(|it| read(it.path()));
-            saved
-                .filter(|(_, it)| it.as_ref().is_some_and(is_genuine))
-                .min_by_key(|(_, it)| date(it))
-        })
+        let prefix = format!("{}.", pin.reach);
+        let files = self.dirs.iter().flat_map(fs::read_dir).flatten().flatten();
+        let names = files.map(|it| it.file_name().to_string_lossy().into_owned());
+        let names = names.filter(|it| it.starts_with(&prefix) && it.ends_with(SUFFIX));
+        let names: BTreeSet<_> = names.chain([self.first_name.clone()]).collect();
+        let saved = names.iter().filter_map(|it| self.newest_named(it));
+        saved
+            .min_by_key(|(_, it)| date(&it.as_ref().and_then(|it| pin.check(it.json.clone()).ok())))
     }
 
     /// Gives the guard what the last run saved. A file that is damaged, or of another key, still shows that the
@@ -136,11 +142,16 @@ impl VoucherFile {
     }
 
     pub fn save(&self, vouched: &Vouched, writer: &mut Writer) {
-        let [first, second] = self.dirs.each_ref().map(|it| it.join(&self.name));
+        let [own, first] =
+            [&self.name, &self.first_name].map(|name| self.dirs.each_ref().map(|it| it.join(name)));
         let json = serde_json::json!(vouched.json).to_string();
-        writer.save(format!("the voucher {}", first.display()), move || {
-            let write = |path| replace(path, json.as_bytes(), PUBLIC_MODE);
-            Ok(write(&first).or_else(|error| write(&second).map_err(|_| error))?)
+        writer.save(format!("the voucher {}", own[0].display()), move || {
+            let write = |path: &Path| replace(path, json.as_bytes(), PUBLIC_MODE);
+            let save = |[place, spare]: &[PathBuf; 2]| {
+                write(place).or_else(|error| write(spare).map_err(|_| error))
+            };
+            let copied = if first.iter().any(|it| it.exists()) { Ok(()) } else { save(&first) };
+            Ok(save(&own).and(copied)?)
         });
     }
 }

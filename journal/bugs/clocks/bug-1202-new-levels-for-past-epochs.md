@@ -8,7 +8,7 @@ The stations were in touch with five witnesses whose clocks were right, so this 
 
 **Cause.** That of [bug 1201](bug-1201-slow-clock-erases-a-record.md). The old `missed` lets the station report for the past epoch. That epoch has no reading, so the report enters the record, and the witnesses take it as a late one.
 
-**Fix.** A station that three witnesses find slow makes no report. It saves no level either, if they say that they have settled its epoch or a later one. Without that word it may be the witnesses that are ahead, and the level is needed.
+**Fix.** A station that three witnesses find slow makes no report. It dates no level by its own clock either, if they say that they have settled its epoch or a later one ([bug 1443](../clocks/bug-1443-a-slow-station-in-touch-keeps-no-crest.md)). Without that word it may be the witnesses that are ahead, and the level is needed.
 Our first try went by the station's own outcomes. It failed, because a station drops the proof of a run of misses that ends beyond its clock. So the answer to a question about the time now names the witness's newest outcome.
 
 **Test.** `test_stations_on_slow_clocks_report_no_new_level_for_the_past` in `interop/test_records_and_clocks.py`. The simulator's test is `a_station_that_is_back_on_a_slow_clock_keeps_its_record_and_dates_no_new_level_by_that_clock`.

@@ -7,6 +7,8 @@ Stations that all came back from a blackout, on clocks that went on from where t
 
 **Cause.** The fix of [bug 1202](bug-1202-new-levels-for-past-epochs.md). `keep_the_record` in `crates/protocol/src/station/reporting.rs` reads no gauge while `Clocks::is_long_past`, which holds for as long as the witnesses settle epochs ahead of the station's clock.
 
-**Fix.** Open. Save the level under the witnesses' time, which the station has from the same three answers.
+**Fix.** The station saves the level under the epoch that three witnesses' clocks have reached, which it has from the same answers (`standing_for_the_record`). Whether it may have reported already is asked of that epoch too, so it never signs one twice. It still sends nothing until its clock is right.
 
-**Test.** `test_known_issue_the_last_station_keeps_a_crest_on_a_slow_clock`, in `interop/test_record_on_a_slow_clock.py`.
+**Tests.** `test_the_last_station_keeps_a_crest_on_a_slow_clock`, in `interop/test_record_on_a_slow_clock.py`. The simulator's `a_station_in_touch_on_a_slow_clock_keeps_a_crest_under_its_true_date` also checks the date.
+
+**Cost.** None while the reach signs. Such a level is dated by when the gauge answered, so its epoch may be one later than on a right clock.

@@ -6,6 +6,8 @@
 
 **Cause.** The fix of [bug 1230](bug-1230-two-dams-share-one-datum.md). `VoucherFile::inherited` in `crates/dam/src/voucher.rs` keeps only genuine files, so a damaged one counts as none. By the code, so does one of another key.
 
-**Fix.** Open. If none is genuine, inherit a damaged one, which shows that the dam has had a datum.
+**Fix.** A file that is not genuine counts as the oldest, and is inherited. To take it only where none is genuine would not do: the dam would then take a converted neighbour's datum.
 
-**Test.** `test_known_issue_a_renamed_dam_with_a_damaged_voucher_takes_no_new_datum`, in `interop/test_dam_datum_under_other_names.py`.
+**Test.** `test_a_renamed_dam_with_a_damaged_voucher_takes_no_new_datum`, in `interop/test_dam_datum_under_other_names.py`.
+
+**Cost.** A new dam beside another dam's damaged file shows quality 5 until it is given `datum`.

@@ -6,6 +6,8 @@
 
 **Cause.** `Datums.doubted` in `datums.py` asks again only if an epoch has fewer claims than there were answers. A failed source's claim is counted, and its answer is not.
 
-**Fix.** Open. Compare with the number of sources, or note the claims by source.
+**Fix.** It compares with the number of sources.
 
-**Test.** `test_known_issue_a_source_that_fails_cannot_make_up_a_datum`, in `interop/test_history_beside_a_broken_answer.py`.
+**Test.** `test_a_source_that_fails_cannot_make_up_a_datum`, in `interop/test_history_beside_a_broken_answer.py`.
+
+**Cost.** While a source is down, a span that ends in a calibration without a voucher yet is asked for up to three more times before `MixedDatums` is raised.

@@ -25,6 +25,19 @@ fn standing(view: View<'_>, epoch: Epoch) -> Standing<'_> {
     }
 }
 
+/// Where the station stands in the epoch that a level for the record belongs to. That is the witnesses' open
+/// epoch if the one that the station's own clock shows is long past (A9).
+fn standing_for_the_record(view: View<'_>, shown: Epoch) -> Standing<'_> {
+    let rosters = &view.known.rosters;
+    let Some(now_ms) = view.known.clocks.time_if_long_past(view.now, rosters.at(shown), shown)
+    else {
+        return standing(view, shown);
+    };
+    let epoch = rosters.schedule().epoch_at(now_ms);
+    let has_a_seat = rosters.at(epoch).station_seat(&view.known.me).is_some();
+    Standing { takes_part: has_a_seat && view.is_in_service(epoch), ..standing(view, epoch) }
+}
+
 /// A gauge may need minutes of samples before it gives a level. So a newcomer reads it in every epoch
 /// from its start, and reports nothing until it has its seat (O5).
 pub(super) fn try_a_newcomers_gauge(view: View) -> Option<Effect> {
@@ -81,8 +94,9 @@ impl Station {
         self.last_level = Some(epoch);
         let roster = view.known.rosters.at(epoch);
         let level_mm = view.known.rosters.calibrated_mm(&view.known.me, epoch, stage_mm);
-        if self.reporter.is_unreported(standing(view, epoch)) {
-            return self.note(view, Entry { epoch, stage_mm, signed: None });
+        let dated = standing_for_the_record(view, epoch);
+        if self.reporter.is_unreported(dated) {
+            return self.note(view, Entry { epoch: dated.epoch, stage_mm, signed: None });
         }
         let is_due = self.reporter.take_sample(standing(view, epoch))
             && !self.record.has_signed(roster.schedule, epoch);
@@ -114,8 +128,8 @@ impl Station {
     pub(super) fn open_the_record(&mut self, view: View) -> Vec<Effect> {
         let (schedule, saves) =
             (view.known.rosters.schedule(), self.record.keep_unless_signed(view));
-        let has_work =
-            !self.record.is_empty() || self.reporter.is_unreported(standing(view, self.epoch));
+        let has_work = !self.record.is_empty()
+            || self.reporter.is_unreported(standing_for_the_record(view, self.epoch));
         self.record_at_ms = has_work.then(|| schedule.tick_ms(self.epoch) + schedule.period_ms / 2);
         saves.into_iter().map(Effect::Act).collect()
     }
@@ -127,10 +141,10 @@ impl Station {
         }
         let at @ Standing { epoch, .. } = standing(view, self.epoch);
         let (clocks, roster) = (&view.known.clocks, view.known.rosters.at(epoch));
-        if self.reporter.is_unreported(at) {
+        let dated = standing_for_the_record(view, epoch);
+        if self.reporter.is_unreported(dated) {
             let held_ms = view.known.rosters.schedule().period_ms / 2;
-            let is_needed = view.ledger.signed_mm(epoch).is_none()
-                && !clocks.is_long_past(view.now, roster, epoch);
+            let is_needed = view.ledger.signed_mm(dated.epoch).is_none();
             let sample = Effect::Act(Action::SampleForTheRecord { epoch, held_ms });
             return Vec::from_iter(is_needed.then_some(sample));
         }

@@ -223,12 +223,14 @@ impl Clocks {
         witness.at_least.is_some_and(|it| carried(it, now) > limit_ms)
     }
 
-    /// A9: whether an honest witness finds this station's clock slow, and has settled this epoch or a later
-    /// one. Without such an outcome, it may be the witnesses' clocks that are wrong.
-    pub fn is_long_past(&self, now: Now, roster: &Roster, epoch: Epoch) -> bool {
-        let finders = self.of(&roster.witnesses).flatten();
-        let finders = finders.filter(|it| self.finds_it_slow(now, it) && epoch <= it.settled);
-        finders.count() >= roster.witness_quorum().one_honest()
+    /// A9: the witnesses' time, if an honest one finds this station's clock slow and has settled this epoch or
+    /// a later one. Without such an outcome, it may be the witnesses' clocks that are wrong.
+    pub fn time_if_long_past(&self, now: Now, roster: &Roster, epoch: Epoch) -> Option<u64> {
+        let (witnesses, enough) =
+            (|| self.of(&roster.witnesses).flatten(), roster.witness_quorum().one_honest());
+        let finders = witnesses().filter(|it| self.finds_it_slow(now, it) && epoch <= it.settled);
+        let times_ms = witnesses().filter_map(|it| Some(carried(it.at_least?, now)));
+        (finders.count() >= enough).then(|| reached_by(enough, times_ms))
     }
 
     /// A9: whether an honest witness has ruled out that its clock is slow. An outcome cannot, for it may be old.
