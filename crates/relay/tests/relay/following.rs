@@ -1,9 +1,7 @@
 //! A relay among liars.
 
 use std::fs;
-use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::extract::Request;
@@ -319,11 +317,11 @@ async fn a_long_chain_of_rosters_is_no_flood() {
     let settings = rig.rosters.charter().settings;
     (1..=150).for_each(|epoch| drop(rig.amend(epoch, Change::Settings(settings))));
     rig.start(0..1);
-    let streams = count_requests(&mut rig.witnesses[0], "/stream");
+    let paths = note_requests(&mut rig.witnesses[0]);
     let relay = rig.relay();
     relay.until_keyed().await;
     assert_eq!(relay.archive.roster_at(Epoch::MAX).unwrap().generation, 150);
-    assert_eq!((streams.load(Relaxed), relay.metric(FORGERIES)), (1, 0));
+    assert_eq!((count(&paths, "/stream"), relay.metric(FORGERIES)), (1, 0));
 }
 
 /// The thief of the authority's key has signed the first roster, and a lying witness shows it.
@@ -350,15 +348,19 @@ async fn o10_a_roster_of_the_old_format_counts_only_on_the_word_of_known_witness
     assert_eq!(relay.archive.roster_at(Epoch::MAX).unwrap().witnesses.len(), 4);
 }
 
-fn count_requests(node: &mut Node, path_ending: &'static str) -> Arc<AtomicUsize> {
-    let requests = Arc::new(AtomicUsize::new(0));
-    let counter = requests.clone();
-    let count = move |request: Request, next: Next| {
-        counter.fetch_add(request.uri().path().ends_with(path_ending).into(), Relaxed);
+fn note_requests(node: &mut Node) -> Arc<Mutex<Vec<String>>> {
+    let paths = Arc::new(Mutex::new(Vec::new()));
+    let noted = paths.clone();
+    let note = move |request: Request, next: Next| {
+        noted.lock().unwrap().push(request.uri().path().to_owned());
         next.run(request)
     };
-    node.serve_with(Limits::node(1), |server| server.wrap(|router| router.layer(from_fn(count))));
-    requests
+    node.serve_with(Limits::node(1), |server| server.wrap(|router| router.layer(from_fn(note))));
+    paths
+}
+
+fn count(paths: &Mutex<Vec<String>>, ending: &str) -> usize {
+    paths.lock().unwrap().iter().filter(|it| it.ends_with(ending)).count()
 }
 
 #[tokio::test]
@@ -385,13 +387,17 @@ async fn a_relay_that_lacks_nothing_asks_for_nothing() {
     rig.start(0..1);
     rig.hear_the_others(0);
     rig.witnesses[0].archive.publish_voucher(rig.group.vouch_for(rig.rosters.charter()));
-    let requests = count_requests(&mut rig.witnesses[0], "");
+    let paths = note_requests(&mut rig.witnesses[0]);
     let relay = rig.relay();
     relay.until_holding_all(&history).await;
+    // It lists the old reports once, up to 5 s after its first outcome.
+    eventually("the listing", async || count(&paths, "/reports/held") > 0).await;
     time_to_be_fooled().await;
-    let asked = requests.load(Relaxed);
+    paths.lock().unwrap().clear();
     time_to_be_fooled().await;
-    assert_eq!(requests.load(Relaxed), asked);
+    // Every 10 s it asks for the witness's notices, once for all reaches.
+    let asked = paths.lock().unwrap().clone();
+    assert!(asked.is_empty() || asked == ["/v1/notices"], "{asked:?}");
 }
 
 #[tokio::test]
