@@ -14,9 +14,7 @@ class HistoryRefused(Exception):
     """`history` raised `MixedDatums` in a reach that never had a datum."""
 
 
-def test_a_source_that_fails_cannot_make_up_a_datum(
-    tmp_path: Path, client: ModuleType
-) -> None:
+def test_a_source_that_fails_cannot_make_up_a_datum(tmp_path: Path, client: ModuleType) -> None:
     has_answered = threading.Event()
 
     def truly(path: str, body: bytes) -> bytes:
