@@ -161,7 +161,7 @@ fn best_lag(stages: &Series, reference: &Series) -> Lag {
     if f64::from(reference.turn_mm()) < MIN_BAND_MM {
         let [without_mm, with_mm] =
             [none, best].map(|it| bend_mm(&pairs(stages, reference, it, stride)));
-        return if without_mm > 2.0 * with_mm + STEADY_MM { best } else { none };
+        return if without_mm > with_mm + MAX_STEADY_RESIDUAL_MM { best } else { none };
     }
     let least_gain = 1.0 + BY_CHANCE / (enough as f64).sqrt();
     match cost(none).zip(cost(best)) {
@@ -321,7 +321,7 @@ mod tests {
         let river_mm = |second: f64| {
             2000.0 - 1000.0 * (std::f64::consts::PI * (second / 7200.0 - 1.0).clamp(0.0, 1.0)).cos()
         };
-        for (seed, true_s) in (0..30).zip([-600, -300, 0, 300, 600].into_iter().cycle()) {
+        for (seed, true_s) in (0..100).zip([-600, -300, 0, 300, 600].into_iter().cycle()) {
             let (lag_s, error_mm) = fit(river_mm, 6, true_s, seed);
             let most_mm = if true_s == 0 { 25 } else { 100 };
             assert!(error_mm <= most_mm, "{error_mm} mm at {lag_s} s for {true_s} s, seed {seed}");
