@@ -2,6 +2,13 @@
 
 [The journal's front page](../README.md) says how to read these entries.
 
+## The decisions of 0.4.0
+
+| Entry | About |
+|---|---|
+| [deleting-the-allowance](deleting-the-allowance.md) | Deleting the allowance for lateness |
+| [a-queue-or-a-slow-clock](a-queue-or-a-slow-clock.md) | A queue, or a slow clock |
+
 ## The decisions of 0.3.0
 
 Read these first, since they replace many of the older rules below. [what-is-left](../testing/what-is-left.md) says which wrong answers they leave, and why.

@@ -2,6 +2,12 @@
 
 [The journal's front page](../README.md) says how to read these entries.
 
+## The decisions of 0.4.0
+
+| Entry | About |
+|---|---|
+| [an-error-is-not-an-absence](an-error-is-not-an-absence.md) | An error is not an absence |
+
 ## The decisions of 0.3.0
 
 Read these first, since they replace many of the older rules below. [what-is-left](../testing/what-is-left.md) says which wrong answers they leave, and why.

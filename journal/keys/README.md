@@ -2,6 +2,14 @@
 
 [The journal's front page](../README.md) says how to read these entries.
 
+## The decisions of 0.4.0
+
+| Entry | About |
+|---|---|
+| [what-a-step-assumes](what-a-step-assumes.md) | A step is checked when it is enacted |
+| [retiring-in-two-stages](retiring-in-two-stages.md) | Retiring old shares in two stages (not built) |
+| [rebuilding-a-dropped-seat](rebuilding-a-dropped-seat.md) | Rebuilding a seat that a shrink has dropped |
+
 ## The decisions of 0.3.0
 
 Read these first, since they replace many of the older rules below. [what-is-left](../testing/what-is-left.md) says which wrong answers they leave, and why.

@@ -2,6 +2,13 @@
 
 [The journal's front page](../README.md) says how to read these entries.
 
+## The decisions of 0.4.0
+
+| Entry | About |
+|---|---|
+| [one-lookup-for-each-name](one-lookup-for-each-name.md) | One shared lookup for each name |
+| [one-course-of-stages](one-course-of-stages.md) | One course of stages, derived again when evidence comes late |
+
 ## The decisions of 0.3.0
 
 Read these first, since they replace many of the older rules below. [what-is-left](../testing/what-is-left.md) says which wrong answers they leave, and why.

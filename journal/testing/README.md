@@ -2,6 +2,18 @@
 
 [The journal's front page](../README.md) says how to read these entries.
 
+## The decisions of 0.4.0
+
+| Entry | About |
+|---|---|
+| [unreadable-files-and-lost-rosters](unreadable-files-and-lost-rosters.md) | Unreadable files and lost rosters |
+| [the-fixes-to-warnings-and-gauges](the-fixes-to-warnings-and-gauges.md) | An independent test of the fixes to warnings and gauges |
+| [runbooks-crossed-and-interrupted](runbooks-crossed-and-interrupted.md) | The runbooks, crossed and interrupted |
+| [power-cuts-and-kept-records](power-cuts-and-kept-records.md) | An independent test of the core: power cuts, narrow links and kept records |
+| [fixes-to-orders-and-closed-reaches](fixes-to-orders-and-closed-reaches.md) | An independent test of the fixes to orders and closed reaches |
+| [fixes-of-wrong-levels-checked](fixes-of-wrong-levels-checked.md) | The fixes of wrong levels, checked |
+| [clients-beside-slow-and-lying-relays](clients-beside-slow-and-lying-relays.md) | Clients and connectors, beside slow and lying relays |
+
 ## The decisions of 0.3.0
 
 Read these first, since they replace many of the older rules below. [what-is-left](what-is-left.md) says which wrong answers they leave, and why.

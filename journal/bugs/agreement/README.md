@@ -45,3 +45,5 @@
 | [603](bug-603-undecided-pages-cost-for-ever.md) | A long outage's undecided pages loaded every node, and stalled the pages | See the entry |
 | [706](bug-706-restored-reading-never-spread.md) | A restored reading under an undecided page never spread | See the entry |
 | [814](bug-814-emptied-witnesses-broke-the-order.md) | Emptied witnesses published readings out of order. Its rule [went](../../agreement/epochs-close-in-order.md) | See the entry |
+| [1160](bug-1160-slow-radios-let-liars-set-the-level.md) | Beside three slow radios, liars set every reading | See the entry |
+| [1161](bug-1161-emptied-witnesses-signed-out-of-order.md) | Emptied witnesses signed out of order | See the entry |

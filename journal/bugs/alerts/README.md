@@ -44,3 +44,18 @@
 | [761](bug-761-unlisted-reach-kept-doubting.md) | A reach that a reload took out of the residents' file kept its scale in doubt | See the entry |
 | [762](bug-762-remounted-gauges-moved-a-stage.md) | Gauges that were remounted in turn moved a converted stage. The conversion [went](../../relays/stages-are-stated.md) | See the entry |
 | [883](bug-883-overview-denied-a-flood.md) | The overview denied the flood of a reach that its relay could not open | See the entry |
+| [1120](bug-1120-a-crest-in-late-reports.md) | A relay never warned of a crest that only late reports proved | See the entry |
+| [1121](bug-1121-the-officer-missed-a-slowly-copied-crest.md) | The duty officer never heard of a crest that was copied slowly | See the entry |
+| [1122](bug-1122-a-real-flood-told-as-a-test.md) | The duty officer heard of a real flood only as a test | See the entry |
+| [1123](bug-1123-a-reach-without-stages-was-on-no-datum.md) | A calibrated reach without stages had its warning renewed for ever | See the entry |
+| [1124](bug-1124-a-peers-replaced-warning.md) | A peer's warning outlasted the all clear | See the entry |
+| [1125](bug-1125-warnings-of-a-closed-reach.md) | A closed reach got new warnings for ever | See the entry |
+| [1126](bug-1126-notices-dropped-or-blocked.md) | Notices were dropped, or blocked by one that was refused | See the entry |
+| [1127](bug-1127-silent-0.md) | Every silence before a relay's first reading had one id | See the entry |
+| [1128](bug-1128-a-read-error-wiped-notices-and-stages.md) | A read error wiped the waiting notices and the remembered stages | See the entry |
+| [1129](bug-1129-ripples-turned-the-trend.md) | The page said "Down" of a rising river | See the entry |
+| [1130](bug-1130-the-page-passed-over-brackets.md) | The page passed over what brackets proved | See the entry |
+| [1131](bug-1131-a-polygon-without-an-area.md) | A polygon that was only a line was accepted | See the entry |
+| [1132](bug-1132-a-self-signed-certificate.md) | A plain self-signed certificate was refused without a reason | See the entry |
+| [1407](bug-1407-the-gate-hides-a-standing-warning.md) | The gate of the datum hid a standing flood warning | See the entry |
+| [1424](bug-1424-an-edit-hides-a-missed-crest.md) | An edit keeps a missed crest from the duty officer | See the entry |

@@ -23,3 +23,10 @@
 | [332](bug-332-latest-cached-by-a-slow-clock.md) | A slow wall clock let caches keep `latest` too long | See the entry |
 | [637](bug-637-three-fast-clocks.md) | Streams ran into the future beside three fast clocks | See the entry |
 | [723](bug-723-two-fast-clocks-and-a-death.md) | An epoch stayed `unknown` beside two fast clocks and a witness that had just died | See the entry |
+| [1162](bug-1162-slow-radios-left-a-blackout-unknown.md) | Slow radios left a blackout `unknown` | See the entry |
+| [1163](bug-1163-a-glitch-ended-the-record.md) | A glitch of the clock ended a cut-off station's record | See the entry |
+| [1201](bug-1201-slow-clock-erases-a-record.md) | A station on a slow clock erases its record of an outage | See the entry |
+| [1202](bug-1202-new-levels-for-past-epochs.md) | Stations on slow clocks report today's level for past epochs | See the entry |
+| [1203](bug-1203-jumped-witnesses-drop-a-record.md) | Witnesses whose clocks have jumped answer for reports that they drop | See the entry |
+| [1204](bug-1204-jump-during-a-closing.md) | A jump of clocks during a closing destroys the key too soon | See the entry |
+| [1443](bug-1443-a-slow-station-in-touch-keeps-no-crest.md) | A slow station that is in touch keeps no crest | See the entry |

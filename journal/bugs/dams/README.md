@@ -22,3 +22,15 @@
 | [751](bug-751-upgraded-dam-refused-its-datum.md) | An upgraded dam refused its own datum | See the entry |
 | [755](bug-755-dam-lost-https-by-its-clock.md) | A dam with a wrong clock lost its `https` sources (open) | See the entry |
 | [812](bug-812-old-voucher-proved-a-false-bound.md) | An old voucher proved a false bound to a dam | See the entry |
+| [1166](bug-1166-a-calibration-gave-a-false-rate-of-rise.md) | A calibration gave the dam a false rate of rise | See the entry |
+| [1167](bug-1167-mqtt-repeated-an-old-rate-of-rise.md) | MQTT put an old rate of rise beside fresh brackets | See the entry |
+| [1230](bug-1230-two-dams-share-one-datum.md) | A dam took its neighbour's new datum for its own | See the entry |
+| [1231](bug-1231-a-dams-epoch-went-back.md) | A dam's epoch and level went back when it learned the time better | See the entry |
+| [1232](bug-1232-a-source-evicted-waiting-reports.md) | One lying source cost a dam the first epoch of a calibration | See the entry |
+| [1330](bug-1330-a-dead-name-server-blinded-a-dam.md) | A dead name server blinded a dam | See the entry |
+| [1332](bug-1332-a-dead-name-server-hid-the-broker.md) | A dead name server kept a dam from its broker | See the entry |
+| [1333](bug-1333-a-broker-with-only-qos-0.md) | A broker that allows only QoS 0 got no level | See the entry |
+| [1334](bug-1334-the-cache-held-back-a-voucher.md) | The cache held a new voucher back from a dam | See the entry |
+| [1336](bug-1336-a-key-file-raised-the-alarm.md) | A key's file raised the dam's alarm | See the entry |
+| [1440](bug-1440-a-rollback-forgets-the-datum.md) | A dam that is rolled back forgets its datum | See the entry |
+| [1441](bug-1441-a-renamed-dam-passes-over-a-damaged-voucher.md) | A renamed dam passes over its damaged voucher | See the entry |

@@ -47,3 +47,13 @@
 | [843](bug-843-failed-listing-lost-all-vouchers.md) | A failed listing was taken for having no vouchers | See the entry |
 | [863](bug-863-backup-of-a-witness-that-fell-behind.md) | The backup of a witness that had fallen behind was called whole | See the entry |
 | [864](bug-864-relay-stalled-without-its-pins.md) | A relay whose `pins/` had vanished stalled at the next roster | See the entry |
+| [1080](bug-1080-a-read-error-deleted-every-copy-of-the-reports.md) | A read error deleted every copy of the kept reports | See the entry |
+| [1081](bug-1081-a-failed-read-wiped-an-epochs-other-reports.md) | One failed read wiped an epoch's other reports | See the entry |
+| [1082](bug-1082-a-read-error-erased-a-witnesss-mark.md) | A read error erased a witness's mark | See the entry |
+| [1089](bug-1089-a-stray-file-aborted-a-witness.md) | A stray file aborted a witness | See the entry |
+| [1090](bug-1090-a-receipt-covered-what-was-never-copied.md) | A receipt covered reports that were never copied | See the entry |
+| [1091](bug-1091-unreadable-readings-proved-a-calm-river.md) | Unreadable readings proved that the river was calm | See the entry |
+| [1094](bug-1094-a-read-error-wiped-the-saved-addresses.md) | A read error wiped the saved addresses | See the entry |
+| [1095](bug-1095-a-relay-served-a-damaged-proof.md) | A relay served a damaged proof of the key | See the entry |
+| [1205](bug-1205-power-cut-loses-reports.md) | One power cut loses the reports of signed readings | See the entry |
+| [1402](bug-1402-a-failed-first-start-loses-the-rosters.md) | A failed first start after the upgrade passed for a loss of the rosters | See the entry |

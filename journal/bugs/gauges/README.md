@@ -36,3 +36,23 @@
 | [685](bug-685-numbers-from-printf.md) | Two of C's spellings were misjudged | See the entry |
 | [860](bug-860-a-stalled-copy-passed-for-a-logger.md) | A slow copy that stalled passed for a logger's file. The guess at a logger [went](../../gauges/gauges-show-life.md) | See the entry |
 | [861](bug-861-sdi12-answers-outlived-a-measurement.md) | SDI-12 answers outlived the measurement that asked for them | See the entry |
+| [1237](bug-1237-late-answers-to-sdi12-r-commands.md) | A late answer to an SDI-12 `R` command passed for a fresh one | See the entry |
+| [1238](bug-1238-a-decimal-comma-before-an-exponent.md) | A logger's `3,4E3` was read as 34,000 mm | See the entry |
+| [1261](bug-1261-fit-takes-noise-for-a-lag.md) | `calibrate fit` takes noise for a lag, and writes a wrong table | See the entry |
+| [1262](bug-1262-interrupted-join-skips-the-byte-order.md) | A `join` that was interrupted never checks the byte order | See the entry |
+| [1300](bug-1300-a-loggers-code-for-no-data.md) | A logger's code for no data was signed | See the entry |
+| [1301](bug-1301-a-quoted-decimal-comma-in-a-command.md) | The manual's command read `"3,412"` as 3,000 mm | See the entry |
+| [1302](bug-1302-an-unchecked-byte-order.md) | A station with a wrong byte order reported false levels | See the entry |
+| [1303](bug-1303-a-logger-called-a-trace-at-a-site.md) | A site reported a dead logger's last row for ever | See the entry |
+| [1304](bug-1304-a-torn-row-stops-a-station.md) | One torn row kept a station from starting | See the entry |
+| [1305](bug-1305-the-days-new-file.md) | A reach went dark when its loggers began a new file | See the entry |
+| [1306](bug-1306-a-short-or-split-row.md) | A logger's short or split row gave a false level | See the entry |
+| [1307](bug-1307-a-datum-with-a-broken-letter.md) | A datum from a spreadsheet was enacted with a broken letter | See the entry |
+| [1308](bug-1308-an-empty-record-of-a-gauge.md) | The runbook's record of a newcomer's gauge stayed empty | See the entry |
+| [1309](bug-1309-a-byte-order-mark-in-a-password.md) | A dam sent a byte order mark as part of its password | See the entry |
+| [1420](bug-1420-a-second-header.md) | A logger's rows below a new header are read by the old one | See the entry |
+| [1421](bug-1421-a-time-taken-for-a-level.md) | A row that is torn before its level gives the next row's time as a level | See the entry |
+| [1422](bug-1422-a-fault-code-proves-a-wrong-order.md) | A fault code proves a wrong byte order | See the entry |
+| [1423](bug-1423-whole-rows-called-short.md) | Whole rows without the last column never count | See the entry |
+| [1425](bug-1425-an-upgrade-on-an-emptied-disk.md) | An upgraded station with an emptied data directory withholds its levels | See the entry |
+| [1426](bug-1426-fit-ignores-the-lag-of-a-rise.md) | `calibrate fit` writes a wrong table from a flood's rise | See the entry |

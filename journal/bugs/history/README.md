@@ -38,3 +38,21 @@
 | [881](bug-881-verify-passed-forged-cells.md) | `verify` passed forged cells, and refused genuine files | See the entry |
 | [884](bug-884-audit-part-refused-the-open-page.md) | `audit --part` failed an export of the last minutes | See the entry |
 | [885](bug-885-failure-taken-for-no-page.md) | Python's stream took a failed request for "no page" | See the entry |
+| [1049](bug-1049-away-for-a-closing.md) | A node that missed a closing never got the last readings | See the entry |
+| [1093](bug-1093-what-only-a-relay-held-never-came-back.md) | What only a relay still held never came back | See the entry |
+| [1133](bug-1133-a-step-passed-over-a-kept-crest.md) | `basin reports --step` said that a kept crest did not exist | See the entry |
+| [1200](bug-1200-closing-destroys-a-record.md) | A closing destroys a station's record of an outage | See the entry |
+| [1233](bug-1233-an-old-voucher-hid-newcomers-reports.md) | One relay hid most stations from `basin reports` | See the entry |
+| [1234](bug-1234-a-source-used-up-pythons-sockets.md) | One source used up the Python client's sockets and threads | See the entry |
+| [1235](bug-1235-a-source-made-up-a-datum.md) | One source failed every Python history that reaches the present | See the entry |
+| [1236](bug-1236-verify-holds-every-page.md) | `basin verify --pages` needed 440 MB for a year's pages | See the entry |
+| [1260](bug-1260-old-relay-never-learns-of-a-new-one.md) | An old relay never learns of a new one, and old reports are lost | See the entry |
+| [1266](bug-1266-reports-pile-up-beside-a-relay-of-other-reaches.md) | Reports pile up for good beside a relay that serves only some reaches | See the entry |
+| [1335](bug-1335-a-stream-skipped-its-first-outage.md) | Python's stream skipped an outage before its first reading | See the entry |
+| [1337](bug-1337-four-faults-of-the-python-client.md) | Four faults of the Python client's history and stream | See the entry |
+| [1338](bug-1338-a-dead-name-server-and-the-python-client.md) | A dead name server hides every source from the Python client | See the entry |
+| [1400](bug-1400-absent-reports-earn-a-receipt.md) | Reports that were away for a while earned a receipt | See the entry |
+| [1401](bug-1401-leavers-refuse-after-the-upgrade.md) | After the upgrade, a node that had left refused its history | See the entry |
+| [1404](bug-1404-damaged-rosters-pass-for-none.md) | At the upgrade, a relay took damaged rosters for none | See the entry |
+| [1408](bug-1408-an-unreadable-file-holds-up-later-reports.md) | One unreadable file held up all of a relay's later reports | See the entry |
+| [1442](bug-1442-a-failed-source-makes-up-a-datum.md) | A source that fails can still make up a datum | See the entry |

@@ -45,3 +45,6 @@
 | [604](bug-604-parts-wiped-with-a-damaged-mark.md) | A witness with a damaged mark wiped its spare parts, and the key was lost | See the entry |
 | [726](bug-726-parts-wiped-without-a-pin.md) | A witness without its mark and pinned key wiped its spare parts | See the entry |
 | [813](bug-813-liars-starved-every-ceremony.md) | Liars kept every ceremony from starting | See the entry |
+| [1010](bug-1010-a-level-in-mid-rebuild.md) | Liars set a level in the middle of a rebuild | See the entry |
+| [1012](bug-1012-leavers-lost-just-after-a-shrink.md) | Leavers that were lost just after a shrink took the key along | See the entry |
+| [1041](bug-1041-replaced-authority-passes-after-a-closing.md) | A replaced authority's key passed for the present one | See the entry |

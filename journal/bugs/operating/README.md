@@ -48,3 +48,24 @@
 | [786](bug-786-tools-passed-over-a-broken-relay.md) | The tools passed over a relay that was off or broken | See the entry |
 | [787](bug-787-may-restart-beside-the-last-release.md) | `may-restart` never said yes beside witnesses of the last release | See the entry |
 | [862](bug-862-planned-newcomer-on-a-members-identity.md) | A newcomer that had not applied started on a member's identity | See the entry |
+| [1040](bug-1040-closed-reach-splits-the-wire-change.md) | A closed reach split the next change of wire format | See the entry |
+| [1042](bug-1042-backups-fail-after-a-closing.md) | A witness that joined after a closing could make no sound backup | See the entry |
+| [1044](bug-1044-status-calls-a-closed-reach-stopped.md) | `status URL` called a closed reach stopped, and `export` ran past its end | See the entry |
+| [1050](bug-1050-fleet-advises-a-rebuild-after-a-restart.md) | `fleet` advised a rebuild just after a witness restarted | See the entry |
+| [1051](bug-1051-wrong-words-around-a-resize-or-closing.md) | Wrong words around a resize or a closing | See the entry |
+| [1052](bug-1052-ready-nodes-exit-at-the-wire-change.md) | Nodes said that they were ready for a wire format, and then exited | See the entry |
+| [1083](bug-1083-a-read-error-changed-the-wire-format.md) | A read error changed a node's wire format for good | See the entry |
+| [1134](bug-1134-an-old-complaint-of-a-witness.md) | `fleet` quoted "cannot reach" for minutes after the witnesses were back | See the entry |
+| [1164](bug-1164-a-daemon-aborted-when-no-thread-could-start.md) | A daemon aborted when no thread could start | See the entry |
+| [1264](bug-1264-founders-never-ask-their-own-witnesses.md) | A reach on new witnesses is never founded | See the entry |
+| [1265](bug-1265-witness-awaits-reaches-without-its-seat.md) | A new witness is unhealthy for good, for the reaches in which it has no seat | See the entry |
+| [1360](bug-1360-stations-that-are-out-may-not-restart.md) | A release that had put 12 to 14 stations out could not be rolled back | See the entry |
+| [1361](bug-1361-rollback-goes-back-to-the-bad-release.md) | A rollback went back to the bad release | See the entry |
+| [1362](bug-1362-stop-of-a-rollout-is-ignored.md) | Stations ignored the stop of a rollout after the authority's clock had gone back | See the entry |
+| [1363](bug-1363-fleet-counts-a-relay-without-stages.md) | `fleet --check` passed while no relay could warn | See the entry |
+| [1364](bug-1364-no-page-when-no-relay-can-warn.md) | Nobody was paged when every relay was dead | See the entry |
+| [1365](bug-1365-no-page-for-a-cut-link.md) | Nobody was paged for a cut link between two of five witnesses | See the entry |
+| [1366](bug-1366-charter-with-too-few-witnesses.md) | A new reach could be chartered with too few witnesses | See the entry |
+| [1405](bug-1405-an-old-backup-is-trusted-without-rosters.md) | A backup of the last release was trusted without its rosters | See the entry |
+| [1406](bug-1406-a-backup-lacks-the-historys-rosters.md) | A backup lacked the rosters beside the history | See the entry |
+| [1465](bug-1465-a-closing-after-the-package.md) | A closing after the new package passed the upgrade's guard | See the entry |

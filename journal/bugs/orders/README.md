@@ -54,3 +54,20 @@
 | [618](bug-618-timely-cancel-called-late.md) | A `cancel` that had worked was called too late | See the entry |
 | [781](bug-781-move-beside-another-step.md) | A witness moved beside a wrong clock or a cut link, while another step waited. The rest is [fixed](../../keys/one-word-for-one-step.md) | See the entry |
 | [784](bug-784-late-cancel-returned-0.md) | A `cancel` that came too late still returned 0 | See the entry |
+| [1000](bug-1000-a-shrink-lost-the-key.md) | A shrink was enacted without enough shares, and the key was lost | See the entry |
+| [1001](bug-1001-a-late-closing-took-back-readings.md) | A closing that was settled late took back signed readings | See the entry |
+| [1002](bug-1002-tables-of-the-old-datum.md) | Tables of the old datum were enacted on the new one | See the entry |
+| [1003](bug-1003-a-vacate-moved-tables-to-the-old-datum.md) | A `vacate` moved newcomers' tables to the old datum | See the entry |
+| [1004](bug-1004-newcomers-of-a-cancelled-list.md) | The newcomers of a cancelled list never got shares | See the entry |
+| [1005](bug-1005-a-cancelled-step-was-enacted.md) | A step that was called cancelled was enacted later | See the entry |
+| [1006](bug-1006-a-half-done-rebuild-said-none.md) | A half-done rebuild said that no step was enacted | See the entry |
+| [1007](bug-1007-no-last-page-after-a-recovery.md) | A closing soon after a recovery never got its last page | See the entry |
+| [1008](bug-1008-a-first-datum-silenced-leavers.md) | A first datum silenced leavers before they were dropped | See the entry |
+| [1009](bug-1009-growth-lost-epochs.md) | A reach of real gauges lost epochs as it grew | See the entry |
+| [1046](bug-1046-closed-reach-blocks-move.md) | A closed reach blocked the move of a witness | See the entry |
+| [1267](bug-1267-restored-authority-voids-too-little.md) | A restored authority does not void unsent orders in a reach that its backup lacks | See the entry |
+| [1460](bug-1460-a-first-datum-beside-a-dead-leaver.md) | A first datum was refused beside the swap of a dead station | See the entry |
+| [1461](bug-1461-tables-take-a-datum-that-waits.md) | Tables for the datum in force were given one that only waited | See the entry |
+| [1462](bug-1462-a-waiting-datum-refuses-a-vacate.md) | A datum that waited had a `vacate` refused | See the entry |
+| [1463](bug-1463-a-datum-waits-for-a-gauge-that-is-replaced.md) | A datum waited for a gauge that its own list replaced | See the entry |
+| [1464](bug-1464-no-rebuild-on-a-new-datum.md) | A dark reach could not be rebuilt on a new datum | See the entry |

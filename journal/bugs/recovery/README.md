@@ -34,3 +34,6 @@
 | [782](bug-782-unhealthy-after-a-recovery.md) | After a recovery, new and restarted servers were unhealthy until the next page | See the entry |
 | [810](bug-810-recovery-signed-a-second-page.md) | A recovery signed a second page, though stations showed the first | See the entry |
 | [811](bug-811-recovery-by-former-witnesses.md) | Former witnesses' keys made a recovery that undid their removal | See the entry |
+| [1011](bug-1011-stations-and-witnesses-lost-together.md) | A reach that lost 15 stations and two witnesses lost its key | See the entry |
+| [1045](bug-1045-closed-reach-blocks-recover.md) | A closed reach blocked `basin recover` for the open ones | See the entry |
+| [1263](bug-1263-unfounded-reach-blocks-a-recovery.md) | A reach that awaits its founding blocks the recovery of all others | See the entry |

@@ -31,3 +31,16 @@
 | [641](bug-641-no-stream-for-a-dam.md) | A dam got no stream once the public had taken them all | See the entry |
 | [642](bug-642-cache-kept-to-a-crowded-relay.md) | The cache passed on a crowded relay's 503 | See the entry |
 | [882](bug-882-hydrograph-without-the-flood.md) | The cache gave a hydrograph and a download without the flood | See the entry |
+| [1043](bug-1043-old-proof-of-the-key.md) | New relays called their peers forgers, and could never get a closed reach | See the entry |
+| [1047](bug-1047-closed-without-stations-never-caught-up.md) | A reach that closed without its stations kept every relay unhealthy | See the entry |
+| [1048](bug-1048-position-picks-a-closed-reach.md) | EDR answered a position with a closed reach | See the entry |
+| [1084](bug-1084-two-liars-took-every-relay-down.md) | Two liars took every relay down | See the entry |
+| [1085](bug-1085-a-history-without-its-rosters-had-no-datum.md) | A history without its rosters was served without its datum | See the entry |
+| [1086](bug-1086-a-witness-fetched-readings-before-their-datum.md) | A witness fetched readings from a station before their datum | See the entry |
+| [1087](bug-1087-a-restarted-witness-withheld-a-crest.md) | A restarted witness withheld a crest | See the entry |
+| [1088](bug-1088-an-impostor-got-its-key-pinned.md) | An impostor got its key pinned for receipts | See the entry |
+| [1092](bug-1092-a-lying-witness-stalled-the-copying-of-spares.md) | A lying witness stalled the copying of spare reports | See the entry |
+| [1165](bug-1165-a-wide-flood-went-unwarned.md) | A wide flood went unwarned, and parked a dam's reach | See the entry |
+| [1239](bug-1239-the-cache-denied-reports.md) | The cache denied reports that its second relay had | See the entry |
+| [1331](bug-1331-a-hanging-name-stalled-a-relay.md) | One witness's hanging name stalled a relay | See the entry |
+| [1403](bug-1403-position-goes-round-the-gate.md) | A question by position went round the gate of the datum | See the entry |
