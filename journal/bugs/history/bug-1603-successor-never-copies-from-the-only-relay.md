@@ -1,0 +1,11 @@
+# Bug 1603: a new relay never copied the reports of the one that it replaced
+
+**Found by** an independent test of the fix for bug 1260, which brought the runbook.
+
+**How it showed.** A basin's only relay was replaced by replace-a-relay.md, after the witnesses had deleted their old reports. The new relay was healthy, and never got them. So step 6 never ends, and a keeper who goes on loses the only copies. By the code, the same holds where relays share the reaches by `--reaches`.
+
+**Cause.** Step 1 names only the relays that are to run, and the new relay's `peers` come from that list.
+
+**Fix.** Open. Name the leaver too in step 1, and enrol again without it in step 7.
+
+**Test.** `test_known_issue_a_relay_gets_the_reports_of_the_one_that_it_replaces` in `interop/test_replacing_the_only_relay.py`. Its other case follows the mended steps, and passes.
