@@ -3,21 +3,13 @@
 from pathlib import Path
 
 import pytest
-from basincheck.rig.basin import RigError, kill_and_wait
+from basincheck.rig.basin import kill_and_wait
 
 from support.basin import SmallBasin, small_basin
 from support.system import BASIN, get_json, running, wait_for
 
 STAGE_MM, ZERO_MM = 2000, 301_000
 STATIONS = range(1, 8)
-
-
-class RawStageSignedError(Exception):
-    pass
-
-
-class FalseRefusalError(Exception):
-    pass
 
 
 def sheet(basin: SmallBasin, rows: list[str]) -> Path:
@@ -48,21 +40,8 @@ def shrink_until_enacted(basin: SmallBasin) -> None:
         kill_and_wait(basin.pids([f"r01-s{it:02}" for it in STATIONS]))
 
 
-@pytest.mark.parametrize(
-    "shrinks",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=RawStageSignedError,
-                reason="the heir of a dropped seat never finds its table",
-            ),
-        ),
-    ],
-)
-def test_known_issue_heirs_of_dropped_seats_use_their_tables(tmp_path: Path, shrinks: bool) -> None:
+@pytest.mark.parametrize("shrinks", [False, True])
+def test_heirs_of_dropped_seats_use_their_tables(tmp_path: Path, shrinks: bool) -> None:
     (trace := tmp_path / "trace.csv").write_text(f"seconds,level_mm\n0,{STAGE_MM}\n")
     (tmp_path / "table.csv").write_text(f"raw_mm,level_mm\n0,{ZERO_MM}\n9000,{9000 + ZERO_MM}\n")
     size = {"stations": len(STATIONS), "witnesses": 5, "period_ms": 1000, "delta_ms": 60}
@@ -87,25 +66,11 @@ def test_known_issue_heirs_of_dropped_seats_use_their_tables(tmp_path: Path, shr
         reading = basin.latest()
         assert reading["datum"] == "NAP"
         # The heirs have the trial's own traces, which stay within a few metres of the gauges' zero.
-        if reading["level_mm"] < ZERO_MM:
-            raise RawStageSignedError(reading)
+        assert reading["level_mm"] >= ZERO_MM
 
 
-@pytest.mark.parametrize(
-    "awaits_the_sharing",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=FalseRefusalError,
-                reason="an added seat has no share to inherit",
-            ),
-        ),
-    ],
-)
-def test_known_issue_newcomers_that_are_lost_just_after_a_growth_are_rebuilt(
+@pytest.mark.parametrize("awaits_the_sharing", [True, False])
+def test_newcomers_that_are_lost_just_after_a_growth_are_rebuilt(
     tmp_path: Path, awaits_the_sharing: bool
 ) -> None:
     numbers = STATIONS[3:]
@@ -121,11 +86,6 @@ def test_known_issue_newcomers_that_are_lost_just_after_a_growth_are_rebuilt(
             basin.reread_cluster()
             kill_and_wait(basin.pids(newcomers))
         wait_for("its date", lambda: len(basin.roster("w1")["stations"]) == len(STATIONS))
-        try:
-            order(basin, [f"rebuild,r01-s{it:02},r01-s1{it},,despite-lost-disk" for it in numbers])
-        except RigError as error:
-            if "under a former key of the authority" in str(error):
-                raise FalseRefusalError(error) from error
-            raise
+        order(basin, [f"rebuild,r01-s{it:02},r01-s1{it},,despite-lost-disk" for it in numbers])
         epoch = basin.next_outcome()["epoch"]
         wait_for("a reading", lambda: basin.latest()["epoch"] > epoch)

@@ -15,25 +15,8 @@ PERIOD_MS = 500
 PATIENCE_EPOCHS = 6 * 12
 
 
-class NeverFetchedError(Exception):
-    pass
-
-
-@pytest.mark.parametrize(
-    "outage_epochs",
-    [
-        0,
-        pytest.param(
-            300,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=NeverFetchedError,
-                reason="the search never seems to stand still while no page is signed",
-            ),
-        ),
-    ],
-)
-def test_known_issue_history_comes_back_from_a_relay_after_a_long_outage(
+@pytest.mark.parametrize("outage_epochs", [0, 300])
+def test_history_comes_back_from_a_relay_after_a_long_outage(
     tmp_path: Path, outage_epochs: int
 ) -> None:
     with contextlib.ExitStack() as stack:
@@ -66,5 +49,4 @@ def test_known_issue_history_comes_back_from_a_relay_after_a_long_outage(
         end = basin.latest()["epoch"] + PATIENCE_EPOCHS
         wait_for("the history", lambda: levels("w1") == before or basin.latest()["epoch"] > end)
         assert levels("relay1") == before
-        if levels("w1") != before:
-            raise NeverFetchedError(levels("w1")[:3], ask("relay1", "pages/latest")["page"])
+        assert levels("w1") == before

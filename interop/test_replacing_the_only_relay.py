@@ -1,34 +1,22 @@
 """The only relay of a reach is replaced as replace-a-relay.md says."""
 
-import pytest
+import re
 
 from support.joined import WITNESSES, commissioned
-from support.system import get_json, status_of, wait_for
+from support.system import ROOT, get_json, status_of, wait_for
 from test_changed_relays import are_gone, holds_within, past, report_files, tell_the_keys  # noqa: F401
 
 
-class NeverCopiedError(Exception):
-    pass
+def enrolled_by_the_runbook() -> list[str]:
+    """The runbook's leaver is `relay2`, which is `relay1` here. No relay stays."""
+    text = (ROOT / "docs/runbooks/replace-a-relay.md").read_text()
+    named = re.findall(r"basin enrol desk --relays ([^`]+)`", text)[0]
+    return [ours for its, ours in [("relay2", "relay1"), ("relay3", "relay3")] if its in named]
 
 
-@pytest.mark.parametrize(
-    "names_the_leaver",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=NeverCopiedError,
-                reason="the leaver is no peer of its successor",
-            ),
-        ),
-    ],
-)
-def test_known_issue_a_relay_gets_the_reports_of_the_one_that_it_replaces(
+def test_a_relay_gets_the_reports_of_the_one_that_it_replaces(
     tmp_path,
     past,  # noqa: F811
-    names_the_leaver,
 ):
     with commissioned(tmp_path) as basin:
         path = f"/v1/reaches/r01/epochs/{basin.latest()['epoch'] + 1}/reports"
@@ -42,12 +30,10 @@ def test_known_issue_a_relay_gets_the_reports_of_the_one_that_it_replaces(
             basin.join(name)
         wait_for("the receipts", lambda: are_gone(old_files))
 
-        relays = ["relay1", "relay3"] if names_the_leaver else ["relay3"]
+        relays = enrolled_by_the_runbook()
         basin.run("enrol", "desk", f"--relays={','.join(map(basin.address, relays))}")
         basin.join("relay3")
         basin.wait_until_healthy("relay3")
         has_them = holds_within(basin, 40, lambda: status_of(basin.url(path, "relay3")) == 200)
         assert status_of(basin.url(path)) == 200
-        if not has_them:
-            held = "/v1/reaches/r01/reports/held"
-            raise NeverCopiedError([get_json(basin.url(held, it)) for it in ("relay1", "relay3")])
+        assert has_them

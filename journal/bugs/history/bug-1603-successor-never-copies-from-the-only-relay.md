@@ -6,6 +6,8 @@
 
 **Cause.** Step 1 names only the relays that are to run, and the new relay's `peers` come from that list.
 
-**Fix.** Open. Name the leaver too in step 1, and enrol again without it in step 7.
+**Fix.** Step 1 names the leaver too, step 6 says what to check, and step 7 enrols again without it.
 
-**Test.** `test_known_issue_a_relay_gets_the_reports_of_the_one_that_it_replaces` in `interop/test_replacing_the_only_relay.py`. Its other case follows the mended steps, and passes.
+**Test.** `test_a_relay_gets_the_reports_of_the_one_that_it_replaces` in `interop/test_replacing_the_only_relay.py`. It takes the relays to enrol from the runbook.
+
+**Cost.** One more command.

@@ -6,6 +6,8 @@
 
 **Cause.** `Rosters::table` and `Change::gauges` in `roster/calibration.rs` know `SwapCalibrated`, and not `Reseat`. The roster lists the heir's table, so the heir awaits none, and `calibrated_mm` falls back to the raw stage.
 
-**Fix.** Open. Match `Reseat` in both, and give no level if a listed table is not found.
+**Fix.** Both now ask `Change::newcomers_gauges`, whose match has no wildcard, so a new kind of change does not compile until it is named there. If the roster lists a table that is not found, the station reports nothing. No other match on `Change` had left `Reseat` out, and the Python client reads no changes.
 
-**Test.** `test_known_issue_heirs_of_dropped_seats_use_their_tables` in `interop/test_dropped_seats.py`.
+**Test.** `test_heirs_of_dropped_seats_use_their_tables` in `interop/test_dropped_seats.py`. `k9_heirs_of_dropped_seats_report_by_their_tables` has the same scene in the simulator.
+
+**Cost.** None.

@@ -7,6 +7,9 @@ Ordinary swaps with `--despite-old-shares` brought the reach back, but nothing s
 
 **Cause.** An added seat is in no sharing yet, so its bequest comes out empty. `fill_in` in `authority/rebuilding.rs` takes that for a missing key.
 
-**Fix.** Open. Draft such a row as a guarded swap.
+**Fix.** The bequest of a seat that is in none of its sharings keeps blank keys. The step hands nothing over, and has a rebuild's waits. Drafting the row as an ordinary swap was the other option, but the log could not then go on without stations, and each such swap would wait for a sharing.
+The warning about a former key now counts only the sharings that had the seat.
 
-**Test.** `test_known_issue_newcomers_that_are_lost_just_after_a_growth_are_rebuilt` in `interop/test_dropped_seats.py`.
+**Test.** `test_newcomers_that_are_lost_just_after_a_growth_are_rebuilt` in `interop/test_dropped_seats.py`. Also `k9_newcomers_that_are_lost_between_a_growth_and_its_sharing_are_rebuilt` and `a_seat_that_no_sharing_has_yet_is_rebuilt_without_a_share`.
+
+**Cost.** As in any rebuild, a dark reach gets no level until the list's last heir is seated (K9, rule 6). If the old stations live, their shares could have signed sooner: six epochs sooner with four heirs. The simulator's judge does not know that rule, so the test allows unsigned epochs in exactly that span.

@@ -1,10 +1,11 @@
-//! Stations are lost between a shrink and its new sharing, so dropped seats are rebuilt (K9, O15).
+//! Stations are lost between a resize and its new sharing, so dropped or added seats are rebuilt (K9, O15).
 
 use std::ops::Range;
 
 use basin_adversary::liar::Strategy;
-use basin_adversary::sim::Plan;
+use basin_adversary::sim::{Plan, Promise};
 use basin_protocol::orders::Wait;
+use basin_protocol::roster::{Calibration, Gauge, Table};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -147,5 +148,55 @@ fn k9_dropped_seats_are_rebuilt_beside_liars_and_a_lying_witness() {
         let mut world = shrunk(8, 5, 0..5);
         world.form_gang(&[7, 8], strategy);
         assert_is_mended(&mut world, &[0, 1, 2, 3], &format!("{strategy:?}"));
+    }
+}
+
+#[test]
+fn k9_heirs_of_dropped_seats_report_by_their_tables() {
+    let (mut world, datum) = (World::signing(Plan::of(7, 5)), "NAP".to_owned().try_into().ok());
+    let table = Table::try_from(vec![(0, 100_000), (1, 100_001)]).ok();
+    let tables = (0..7).map(|id| (world.node(id).member.key, table.clone())).collect();
+    let calibration = Calibration { datum: Clone::clone(&datum), tables, ..Calibration::default() };
+    send(&mut world, vec![Change::from(calibration).into()]);
+    see_through(&mut world, MINUTE_MS);
+    let shrink = guarded(world.resize(&[0, 1, 2, 3], 0).0);
+    send(&mut world, vec![shrink]);
+    world.await_enactment();
+    (0..7).for_each(|id| world.crash(id));
+    world.run_epochs(2);
+    let mut steps = rebuild(&mut world, 0..7);
+    for step in &mut steps {
+        let (Change::SwapCalibrated { gauge, .. } | Change::Reseat { gauge, .. }) =
+            &mut step.change
+        else {
+            unreachable!()
+        };
+        **gauge = Gauge { datum: datum.clone(), table: table.clone(), position: None };
+        assert_eq!(step.change.gauges().map(|it| it.tables.len()), Some(1));
+    }
+    assert_signs_again(&mut world, steps);
+    assert!(world.level_mm(world.epoch()) > Some(100_000));
+}
+
+#[test]
+fn k9_newcomers_that_are_lost_between_a_growth_and_its_sharing_are_rebuilt() {
+    for old in [0, 1, 3] {
+        let mut world = World::signing(Plan::of(3, 5));
+        world.run_epochs(3);
+        let (growth, newcomers) = world.resize(&[], 4);
+        send(&mut world, vec![guarded(growth)]);
+        world.await_enactment();
+        let lost = Vec::from_iter(newcomers.into_iter().chain(0..old));
+        lost.iter().for_each(|id| world.crash(*id));
+        world.run_epochs(3);
+        assert!(!signs_within(&mut world, MINUTE_MS));
+        let steps = lost.iter().map(|id| rebuild_with(&mut world, *id, None)).collect();
+        assert_signs_again(&mut world, steps);
+        assert!(world.run_until(2 * MINUTE_MS, has_one_sharing_of_the_newest_roster));
+        // The old shares could sign with the first heir, but a dark reach gets no level before the last.
+        let seating = world.rosters.get(2).unwrap().from_epoch..world.roster().from_epoch;
+        let mut breaches = world.heal_and_judge();
+        breaches.retain(|it| it.promise != Promise::OnTime || !seating.contains(&it.epoch));
+        assert_eq!(breaches, [], "{old} old stations are lost, and heirs come in {seating:?}");
     }
 }

@@ -6,7 +6,7 @@
 use anyhow::{Context, Result, ensure};
 use basin_protocol::Identity;
 use basin_protocol::orders::List;
-use basin_protocol::roster::Change;
+use basin_protocol::roster::{Bequest, Change};
 use basin_reading::{Member, NodeKey};
 
 use super::register::Register;
@@ -60,7 +60,8 @@ pub fn fill_in(register: &Register, list: &mut List, authorities: &[&Identity]) 
             incoming.name
         );
         ensure!(!filled.is_empty(), "{lack}");
-        if !filled.sharings().eq(bequest.sharings()) {
+        let shares = |it: &Bequest| it.holders(register.rosters(), &lost).count();
+        if shares(&filled) < shares(bequest) {
             note(format_args!("warning: {lack}, if you still have it"));
         }
         *bequest = filled;

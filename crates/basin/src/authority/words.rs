@@ -175,9 +175,12 @@ fn of_a_rebuild(register: &Register, list: &List, change: &Change) -> Option<Str
     let sizes = bequest.sharings().filter_map(|it| rosters.get(it.generation));
     let roster = sizes.min_by_key(|it| it.stations.len()).unwrap_or(rosters.newest());
     let holders = BTreeSet::from_iter(holders.into_iter().flatten());
+    let gift = match holders.is_empty() {
+        true => "its seat has no share yet".to_owned(),
+        false => format!("it is given the share of {}", names(register, list, &holders)),
+    };
     Some(format!(
-        "it is given the share of {}. YOU ACCEPT that {} lost disks, or {} beside the liars, are the key for ever",
-        names(register, list, &holders),
+        "{gift}. YOU ACCEPT that {} lost disks, or {} beside the liars, are the key for ever",
         roster.quorum().honest_alone(),
         roster.quorum().honest_alone() - roster.quorum().max_faulty()
     ))

@@ -35,7 +35,7 @@ const SAVING_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The configuration is read for each look, so a change of `relays` needs no restart.
 pub async fn run(client: &Client, upkeep: &Upkeep, config_path: &Path) -> Infallible {
-    // For each reach: the newest epoch that it lacked at the last look, and at how many looks in a row.
+    // For each reach: the newest epoch that it lacked at the last look, and how many looks in a row saw no progress.
     let mut stuck = BTreeMap::new();
     loop {
         sleep(LOOK_PERIODS * shortest_period(upkeep)).await;
@@ -43,7 +43,10 @@ pub async fn run(client: &Client, upkeep: &Upkeep, config_path: &Path) -> Infall
             let due = reach.archive.first_not_due().saturating_sub(LOOK_PERIODS.into());
             let lacking = newest_lacking(&reach.archive, due);
             let (last, looks) = stuck.entry(reach.archive.reach()).or_insert((None, 0));
-            *looks = if std::mem::replace(last, lacking) == lacking { *looks + 1 } else { 0 };
+            // While no page can be signed, the newest lacking epoch moves with the clock. That is no progress.
+            let is_lacking = |it: Epoch| newest_lacking(&reach.archive, it + 1) == Some(it);
+            let stands_still = std::mem::replace(last, lacking).is_some_and(is_lacking);
+            *looks = if stands_still { *looks + 1 } else { 0 };
             if let Some(newest) = lacking.filter(|_| *looks % LOOKS_BETWEEN_TRIES == 1)
                 && let Ok(config) = WitnessConfig::load(config_path)
             {

@@ -69,6 +69,9 @@ impl Bequest {
 
     /// Fills in the keys for this heir. `authorities` are the present one, and then any former ones
     /// that are at hand. It leaves out each sharing whose authority is not among them.
+    ///
+    /// A seat that a resize has added since these sharings has no share, so its keys stay blank. Its swap
+    /// is a rebuild all the same, because an ordinary swap would wait for a sharing that needs the lost.
     #[must_use]
     pub fn filled_in(
         &self,
@@ -76,6 +79,9 @@ impl Bequest {
         (lost, heir): (&NodeKey, &NodeKey),
         authorities: &[&Identity],
     ) -> Self {
+        if self.holders(rosters, lost).next().is_none() && !rosters.is_dropped(lost) {
+            return Self::blank(self.sharings());
+        }
         let fill = |sharing: Keep| {
             let roster = rosters.get(sharing.generation)?;
             let authority = authorities.iter().find(|it| it.key() == roster.settings.authority)?;

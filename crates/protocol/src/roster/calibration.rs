@@ -150,16 +150,36 @@ impl From<Calibration> for Change {
 impl Change {
     /// The tables and positions that it sets: those of a calibration, or of newcomers.
     pub fn gauges(&self) -> Option<Cow<'_, Calibration>> {
+        let Some(gauges) = self.newcomers_gauges() else { return self.calibration() };
+        let mut all = Calibration::default();
+        gauges.into_iter().for_each(|(station, it)| all.extend(it.of(station.key)));
+        Some(Cow::Owned(all))
+    }
+
+    /// It has no wildcard, so that a new kind of change cannot leave its newcomer without its table.
+    fn newcomers_gauges(&self) -> Option<Vec<(&Member, &Gauge)>> {
         match self {
-            Self::SwapCalibrated { incoming, gauge, .. } => {
-                Some(Cow::Owned(gauge.of(incoming.key)))
+            Self::SwapCalibrated { incoming, gauge, .. } | Self::Reseat { incoming, gauge, .. } => {
+                Some(vec![(incoming, gauge)])
             }
-            Self::Resize(resize) => {
-                let mut all = Calibration::default();
-                resize.joining.iter().for_each(|(station, it)| all.extend(it.of(station.key)));
-                Some(Cow::Owned(all))
+            Self::Resize(it) => {
+                Some(it.joining.iter().map(|(station, it)| (station, it)).collect())
             }
-            _ => self.calibration(),
+            Self::SwapStation { .. }
+            | Self::AddWitness(_)
+            | Self::RemoveWitness(_)
+            | Self::Readdress { .. }
+            | Self::Settings(_)
+            | Self::Vacate(_)
+            | Self::DeltaMs(_)
+            | Self::ToleranceMm(_)
+            | Self::Authority(_)
+            | Self::WireVersion(_)
+            | Self::Calibrate { .. }
+            | Self::Recover(_)
+            | Self::OldRecalibrate(_)
+            | Self::Recalibrate(_)
+            | Self::Close => None,
         }
     }
 
@@ -187,13 +207,10 @@ impl Rosters {
         let last = changes.find_map(|change| match change {
             Change::Recalibrate(it) | Change::OldRecalibrate(it) => it.tables.get(station),
             Change::Calibrate { station: its, table } if its == station => Some(table),
-            Change::SwapCalibrated { incoming, gauge, .. } if incoming.key == *station => {
-                Some(&gauge.table)
+            _ => {
+                let mut gauges = change.newcomers_gauges()?.into_iter();
+                gauges.find(|(it, _)| it.key == *station).map(|(_, it)| &it.table)
             }
-            Change::Resize(it) => {
-                it.joining.iter().find(|(it, _)| it.key == *station).map(|(_, it)| &it.table)
-            }
-            _ => None,
         });
         last?.as_ref()
     }
@@ -214,11 +231,13 @@ impl Rosters {
 
     /// What a station reports when its gauge shows this stage. `None` if it awaits its table.
     pub fn calibrated_mm(&self, station: &NodeKey, epoch: Epoch, stage_mm: i32) -> Option<i32> {
-        if self.at(epoch).annex.awaits_table(station)
-            || self.is_left_on_an_old_datum(station, epoch)
-        {
+        let annex = &self.at(epoch).annex;
+        if annex.awaits_table(station) || self.is_left_on_an_old_datum(station, epoch) {
             return None;
         }
-        Some(self.table(station, epoch).map_or(stage_mm, |table| table.level_mm(stage_mm)))
+        match annex.tables.contains_key(station) {
+            true => Some(self.table(station, epoch)?.level_mm(stage_mm)),
+            false => Some(stage_mm),
+        }
     }
 }

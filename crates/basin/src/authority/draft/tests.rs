@@ -414,6 +414,21 @@ fn a_dropped_seat_is_rebuilt_only_while_its_share_is_needed() {
     assert!(plan(0, true, &[("s1", "s6"), ("s1", "s7")]).unwrap_err().contains("no such member"));
 }
 
+#[test]
+fn a_seat_that_no_sharing_has_yet_is_rebuilt_without_a_share() {
+    let joining = vec![(member(20), Default::default())];
+    let growth = basin_protocol::roster::Resize { leaving: [].into(), joining, stations: 6 };
+    let register = Register::from(amended(Change::Resize(growth.into())));
+    let mut standing = idle();
+    standing.state.sharings.push(sharing(1, 0));
+    standing.state.rebuildable_from = Some(0);
+    let row =
+        Request { reach: Some(register.reach()), is_a_rebuild: true, ..swap("s20", "s6").into() };
+    let mut list = draft(&register, &standing, &[row], 1000).unwrap().list;
+    rebuilding::fill_in(&register, &mut list, &[&identity(99)]).unwrap();
+    assert_eq!(list.steps[0].change.bequest(), Some(&standing.state.blank_bequest()));
+}
+
 /// One of five stays, and the old sharing takes three shares.
 #[test]
 #[should_panic(expected = "65 stations")]
