@@ -99,7 +99,7 @@ impl Home<'_> {
         if head.is_some() { Ok(head) } else { self.restored_proof(reach) }
     }
 
-    fn restored_proof(&self, reach: ReachId) -> Result<Option<Vec<u8>>> {
+    pub(crate) fn restored_proof(&self, reach: ReachId) -> Result<Option<Vec<u8>>> {
         let path = self.restored_proof_path(reach);
         Ok(saved::read(&path, |it| anyhow::Ok(it.to_vec())).unless_damaged()?)
     }

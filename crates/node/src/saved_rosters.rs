@@ -70,8 +70,17 @@ impl Home<'_> {
 
     /// The generation of the newest record of the log that a witness keeps apart, or has been restored with.
     pub fn generation_seen(&self, rosters: &Rosters) -> Result<u64> {
-        let proof = self.proof_of_key(rosters.charter().reach)?;
-        let head = proof.and_then(|it| decode::<Settled<Record>>(&it).ok());
-        Ok(head.map_or(0, |it| it.value.entry.generation))
+        let seen = generation_of(self.proof_of_key(rosters.charter().reach)?);
+        Ok(seen.max(self.generation_restored(rosters)?))
     }
+
+    /// A backup may have no rosters, and be restored beside those of an earlier start.
+    pub(crate) fn generation_restored(&self, rosters: &Rosters) -> Result<u64> {
+        Ok(generation_of(self.restored_proof(rosters.charter().reach)?))
+    }
+}
+
+fn generation_of(proof: Option<Vec<u8>>) -> u64 {
+    let head = proof.and_then(|it| decode::<Settled<Record>>(&it).ok());
+    head.map_or(0, |it| it.value.entry.generation)
 }

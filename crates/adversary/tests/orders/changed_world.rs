@@ -156,15 +156,89 @@ fn o11_a_datum_that_has_waited_for_gauges_and_is_settled_late_has_no_reading_on_
     assert!((date..outage.end).all(|it| !world.readings(it).contains_key(&STAGE_MM)));
 }
 
+/// Its newcomer has levels, and a table for this datum.
+fn swap_on(world: &mut World, leaver: NodeId, datum: &Change) -> (Change, NodeId) {
+    let Change::SwapStation { outgoing, incoming } = swap(world, leaver) else { unreachable!() };
+    let newcomer = (0..).find(|id| world.node(*id).member.key == incoming.key).unwrap();
+    world.set_gauge(newcomer, |_| Some(STAGE_MM));
+    let datum = datum.calibration().unwrap().datum.clone();
+    let gauge = Gauge { datum, table: table(1000), position: None }.into();
+    (Change::SwapCalibrated { outgoing, incoming, gauge, bequest: Default::default() }, newcomer)
+}
+
+/// The datum gives four of six stations a table, and its list swaps two of the four.
+fn datum_with_two_swaps(dead: &[NodeId], are_guarded: bool) -> World {
+    let mut world = still_river(6);
+    let datum = survey(&world, Some("NEW"), 0..4, 1000);
+    let [first, second] = [0, 1].map(|id| swap_on(&mut world, id, &datum).0);
+    let mut steps = plan(&world, [datum, first, second]);
+    steps[1..].iter_mut().for_each(|it| it.conditions.is_guarded = are_guarded);
+    dead.iter().for_each(|id| world.crash(*id));
+    send(&mut world, steps);
+    world
+}
+
+#[test]
+fn o11_a_datum_counts_no_swap_that_would_wait_for_a_dead_leavers_erasure() {
+    for dead in [&[1][..], &[0, 1]] {
+        assert_signs(&mut datum_with_two_swaps(dead, false), 20, STAGE_MM);
+    }
+}
+
+#[test]
+fn o11_a_datum_counts_each_swap_that_can_be_made() {
+    for (dead, are_guarded) in [(&[0][..], false), (&[0, 1], true)] {
+        let mut world = datum_with_two_swaps(dead, are_guarded);
+        assert!(world.run_until(2 * MINUTE_MS, |it| it.generation() == 3), "{:?}", world.steps());
+        world.run_epochs(10);
+        assert_signs(&mut world, 3, STAGE_MM + 1000);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the datum waits")]
+fn known_issue_a_datum_counts_a_swap_that_follows_another() {
+    let mut world = still_river(6);
+    let datum = survey(&world, Some("NEW"), 0..4, 1000);
+    let [first, second] = [0, 1].map(|id| swap_on(&mut world, id, &datum).0);
+    let mut steps = plan(&world, [datum, first, second]);
+    steps[1..].iter_mut().for_each(|it| it.conditions.is_guarded = true);
+    steps[2].conditions.after.insert(1);
+    (0..2).for_each(|id| world.crash(id));
+    send(&mut world, steps);
+    assert!(world.run_until(MINUTE_MS, |it| it.generation() == 3), "the datum waits");
+}
+
+#[test]
+#[should_panic(expected = "the reach is dark")]
+fn known_issue_a_datum_beside_a_closing_leaves_a_reach_that_signs_no_gap() {
+    let (mut world, datum) = datum_that_lacks_a_gauge();
+    let steps = plan(&world, [datum, Change::Close]);
+    send(&mut world, steps);
+    let epochs = world.run_epochs(12);
+    let end = world.roster().annex.closed_from.unwrap_or(epochs.end).min(epochs.end);
+    assert!((epochs.start..end).all(|it| world.level_mm(it).is_some()), "the reach is dark");
+}
+
+#[test]
+#[should_panic(expected = "the reach is dark")]
+fn known_issue_a_datum_waits_for_gauges_beside_a_rebuild_whose_newcomer_is_away() {
+    let (mut world, datum) = datum_that_lacks_a_gauge();
+    let mut rebuild = rebuilding::rebuild_with(&mut world, 0, None).change;
+    let Change::SwapCalibrated { gauge, incoming, .. } = &mut rebuild else { unreachable!() };
+    (gauge.datum, gauge.table) = (datum.calibration().unwrap().datum.clone(), table(1000));
+    let newcomer = (0..).find(|id| world.node(*id).member.key == incoming.key).unwrap();
+    world.crash(newcomer);
+    let steps = plan(&world, [datum, rebuild]);
+    rebuilding::hand_in(&mut world, steps);
+    assert!(world.run_epochs(12).all(|it| world.level_mm(it).is_some()), "the reach is dark");
+}
+
 #[test]
 fn o11_a_datum_counts_the_gauge_that_replaces_a_dead_one_once_that_has_levels() {
     let (mut world, datum) = datum_that_lacks_a_gauge();
-    let Change::SwapStation { outgoing, incoming } = swap(&mut world, 0) else { unreachable!() };
-    let newcomer = (0..).find(|id| world.node(*id).member.key == incoming.key).unwrap();
+    let (swap, newcomer) = swap_on(&mut world, 0, &datum);
     world.set_gauge(newcomer, |_| None);
-    let name = datum.calibration().unwrap().datum.clone();
-    let gauge = Gauge { datum: name, table: table(1000), position: None }.into();
-    let swap = Change::SwapCalibrated { outgoing, incoming, gauge, bequest: Default::default() };
     let steps = plan(&world, [datum, swap]);
     send(&mut world, steps);
     assert_signs(&mut world, 12, STAGE_MM);
