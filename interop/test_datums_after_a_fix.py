@@ -12,18 +12,6 @@ from test_lists_with_datums import NO_STAGES, order, sheet, steady, tables, to_d
 from test_lost_rosters import FIXTURES, READING, alone, nodes  # noqa: F401
 
 
-class DarkReachError(Exception):
-    """The reach was signing, and an order has stopped it."""
-
-
-class WithoutItsDatumError(Exception):
-    """A level on NAVD88 is served as one on the gauges' own zero."""
-
-
-def known(raises: type[Exception], reason: str):
-    return pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=raises, reason=reason))
-
-
 def sign(basin: SmallBasin, rows: list[str], newcomers: list[str]) -> Path:
     """The newcomers then run, with the gauge that the others have."""
     sensor = basin.config_file("r01-s01").read_text().partition("[sensor]")[2]
@@ -39,10 +27,8 @@ def sign(basin: SmallBasin, rows: list[str], newcomers: list[str]) -> Path:
     return orders
 
 
-@pytest.mark.parametrize(
-    "sets_a_datum", [False, known(DarkReachError, "it counts a swap that the first one holds up")]
-)
-def test_known_issue_a_datum_counts_no_swap_that_must_wait_for_an_erasure(tmp_path, sets_a_datum):
+@pytest.mark.parametrize("sets_a_datum", [False, True])
+def test_a_datum_counts_no_swap_that_must_wait_for_an_erasure(tmp_path, sets_a_datum):
     with steady(tmp_path, stations=6) as basin:
         order(basin, to_datum("OLD", 1, 2, 3, 4, 5, 6))
         rows = ["swap,r01-s01,r01-s07,,", "swap,r01-s02,r01-s08,,"]
@@ -60,14 +46,11 @@ def test_known_issue_a_datum_counts_no_swap_that_must_wait_for_an_erasure(tmp_pa
                 if "r01-s07" in str(wait_for("its roster", lambda: get_json(roster))):
                     break
             outcomes = [basin.next_outcome()["status"] for _ in range(4)]
-    if "signed" not in outcomes:
-        raise DarkReachError(outcomes)
+    assert "signed" in outcomes
 
 
-@pytest.mark.parametrize(
-    "has_started", [False, known(WithoutItsDatumError, "an empty file of rosters is trusted")]
-)
-def test_known_issue_an_old_backup_is_doubted_after_a_start_on_an_empty_disk(nodes, has_started):  # noqa: F811
+@pytest.mark.parametrize("has_started", [False, True])
+def test_an_old_backup_is_doubted_after_a_start_on_an_empty_disk(nodes, has_started):  # noqa: F811
     home = nodes / "w2"
     for path in home.iterdir():
         if path.name not in ("config.toml", "identity.key"):
@@ -79,6 +62,4 @@ def test_known_issue_an_old_backup_is_doubted_after_a_start_on_an_empty_disk(nod
     subprocess.run([BASIN, "backup", "restore", backup, home / "config.toml"], check=True)
     with alone("witness", home) as server:
         if status_of(server + READING) != 503:
-            served = get_json(server + READING)
-            if served.get("datum") != "NAVD88":
-                raise WithoutItsDatumError(served)
+            assert get_json(server + READING).get("datum") == "NAVD88"
