@@ -92,6 +92,8 @@ class WithoutItsDatumError(Exception):
 def test_known_issue_an_upgraded_station_does_not_take_lost_rosters_for_none(nodes) -> None:
     home = nodes / "r01-s01"
     (home / "identity.r01.rosters").unlink()
+    # Its saved state has them too, and would end the fault a moment after the start.
+    shutil.rmtree(home / "data/r01/state")
     with alone("station", home) as server, contextlib.suppress(HTTPError):
         if (served := get_json(server + READING)).get("datum") != "NAVD88":
             raise WithoutItsDatumError(served)
