@@ -178,25 +178,40 @@ fn k9_heirs_of_dropped_seats_report_by_their_tables() {
     assert!(world.level_mm(world.epoch()) > Some(100_000));
 }
 
+/// Four newcomers are lost before their first sharing, with so many of the three old stations, and
+/// are rebuilt. Returns the epochs that were owed on time while the heirs were seated, and were not.
+fn rebuild_after_a_growth(old: usize) -> Vec<basin_reading::Epoch> {
+    let mut world = World::signing(Plan::of(3, 5));
+    world.run_epochs(3);
+    let (growth, newcomers) = world.resize(&[], 4);
+    send(&mut world, vec![guarded(growth)]);
+    world.await_enactment();
+    let lost = Vec::from_iter(newcomers.into_iter().chain(0..old));
+    lost.iter().for_each(|id| world.crash(*id));
+    world.run_epochs(3);
+    assert!(!signs_within(&mut world, MINUTE_MS));
+    let steps = lost.iter().map(|id| rebuild_with(&mut world, *id, None)).collect();
+    assert_signs_again(&mut world, steps);
+    assert!(world.run_until(2 * MINUTE_MS, has_one_sharing_of_the_newest_roster));
+    let seating = world.rosters.get(2).unwrap().from_epoch..world.roster().from_epoch;
+    let (late, others): (Vec<_>, Vec<_>) = world
+        .heal_and_judge()
+        .into_iter()
+        .partition(|it| it.promise == Promise::OnTime && seating.contains(&it.epoch));
+    assert_eq!(others, [], "{old} old stations are lost, and heirs come in {seating:?}");
+    late.iter().map(|it| it.epoch).collect()
+}
+
 #[test]
 fn k9_newcomers_that_are_lost_between_a_growth_and_its_sharing_are_rebuilt() {
     for old in [0, 1, 3] {
-        let mut world = World::signing(Plan::of(3, 5));
-        world.run_epochs(3);
-        let (growth, newcomers) = world.resize(&[], 4);
-        send(&mut world, vec![guarded(growth)]);
-        world.await_enactment();
-        let lost = Vec::from_iter(newcomers.into_iter().chain(0..old));
-        lost.iter().for_each(|id| world.crash(*id));
-        world.run_epochs(3);
-        assert!(!signs_within(&mut world, MINUTE_MS));
-        let steps = lost.iter().map(|id| rebuild_with(&mut world, *id, None)).collect();
-        assert_signs_again(&mut world, steps);
-        assert!(world.run_until(2 * MINUTE_MS, has_one_sharing_of_the_newest_roster));
-        // The old shares could sign with the first heir, but a dark reach gets no level before the last.
-        let seating = world.rosters.get(2).unwrap().from_epoch..world.roster().from_epoch;
-        let mut breaches = world.heal_and_judge();
-        breaches.retain(|it| it.promise != Promise::OnTime || !seating.contains(&it.epoch));
-        assert_eq!(breaches, [], "{old} old stations are lost, and heirs come in {seating:?}");
+        rebuild_after_a_growth(old);
     }
+}
+
+/// The old shares could sign with the first heir, but a dark reach gets no level before the last.
+#[test]
+#[should_panic(expected = "the levels are withheld")]
+fn known_issue_a_rebuilt_reach_signs_as_soon_as_enough_stations_run() {
+    assert!(rebuild_after_a_growth(0).is_empty(), "the levels are withheld");
 }
