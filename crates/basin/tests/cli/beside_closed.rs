@@ -214,6 +214,7 @@ fn nodes_that_missed_the_closing_and_lost_their_disks_get_the_history() {
     let export =
         |name| audited_history(&rig, &rig.process(name).http, "b/nodes/w1/identity.r02.pem");
     let whole = export("relay1");
+    assert!(whole.iter().any(|it| it.get("page").is_some()));
     for name in absent {
         eventually("its rest", || rests(name).then_some(()));
         eventually("its health", || rig.get(name, "/healthz"));
