@@ -6,6 +6,9 @@
 
 | Entry | About |
 |---|---|
+| [the-second-fixes-to-gauges-and-datums](the-second-fixes-to-gauges-and-datums.md) | The second fixes to gauges and datums, tested |
+| [the-fixes-to-dropped-seats-relays-and-tools](the-fixes-to-dropped-seats-relays-and-tools.md) | An independent test of the fixes to dropped seats, history from relays, and the operator's tools |
+| [second-fixes-to-datums-and-rosters](second-fixes-to-datums-and-rosters.md) | An independent test of the second fixes to lists with datums, receipts and rosters |
 | [unreadable-files-and-lost-rosters](unreadable-files-and-lost-rosters.md) | Unreadable files and lost rosters |
 | [the-fixes-to-warnings-and-gauges](the-fixes-to-warnings-and-gauges.md) | An independent test of the fixes to warnings and gauges |
 | [runbooks-crossed-and-interrupted](runbooks-crossed-and-interrupted.md) | The runbooks, crossed and interrupted |

@@ -59,3 +59,4 @@
 | [1132](bug-1132-a-self-signed-certificate.md) | A plain self-signed certificate was refused without a reason | See the entry |
 | [1407](bug-1407-the-gate-hides-a-standing-warning.md) | The gate of the datum hid a standing flood warning | See the entry |
 | [1424](bug-1424-an-edit-hides-a-missed-crest.md) | An edit keeps a missed crest from the duty officer | See the entry |
+| [1644](bug-1644-a-renamed-stage-hides-a-missed-crest.md) | A renamed stage keeps a missed crest from the duty officer | See the entry |

@@ -56,3 +56,7 @@
 | [1423](bug-1423-whole-rows-called-short.md) | Whole rows without the last column never count | See the entry |
 | [1425](bug-1425-an-upgrade-on-an-emptied-disk.md) | An upgraded station with an emptied data directory withholds its levels | See the entry |
 | [1426](bug-1426-fit-ignores-the-lag-of-a-rise.md) | `calibrate fit` writes a wrong table from a flood's rise | See the entry |
+| [1640](bug-1640-rows-of-two-widths.md) | A logger whose rows alternate in width falls silent after a sudden rise | See the entry |
+| [1641](bug-1641-a-row-taken-for-a-header.md) | A row with a column's name in it voids all rows below | See the entry |
+| [1642](bug-1642-a-missing-level-in-a-short-row.md) | A dead sensor's short row leaves the old level standing | See the entry |
+| [1643](bug-1643-a-false-lag-straightens-a-bent-table.md) | `calibrate fit` straightens a table that is truly bent | See the entry |

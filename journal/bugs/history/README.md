@@ -56,3 +56,5 @@
 | [1404](bug-1404-damaged-rosters-pass-for-none.md) | At the upgrade, a relay took damaged rosters for none | See the entry |
 | [1408](bug-1408-an-unreadable-file-holds-up-later-reports.md) | One unreadable file held up all of a relay's later reports | See the entry |
 | [1442](bug-1442-a-failed-source-makes-up-a-datum.md) | A source that fails can still make up a datum | See the entry |
+| [1601](bug-1601-no-history-from-a-relay-after-a-long-outage.md) | History did not come back from a relay after a long outage | See the entry |
+| [1603](bug-1603-successor-never-copies-from-the-only-relay.md) | A new relay never copied the reports of the one that it replaced | See the entry |

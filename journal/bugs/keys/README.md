@@ -48,3 +48,5 @@
 | [1010](bug-1010-a-level-in-mid-rebuild.md) | Liars set a level in the middle of a rebuild | See the entry |
 | [1012](bug-1012-leavers-lost-just-after-a-shrink.md) | Leavers that were lost just after a shrink took the key along | See the entry |
 | [1041](bug-1041-replaced-authority-passes-after-a-closing.md) | A replaced authority's key passed for the present one | See the entry |
+| [1600](bug-1600-heir-of-a-dropped-seat-ignores-its-table.md) | Heirs of dropped seats ignored their tables, and a level 300 m off was signed | See the entry |
+| [1602](bug-1602-rebuild-after-a-growth-is-refused.md) | A rebuild just after a growth was refused for a false reason | See the entry |

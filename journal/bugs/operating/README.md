@@ -69,3 +69,4 @@
 | [1405](bug-1405-an-old-backup-is-trusted-without-rosters.md) | A backup of the last release was trusted without its rosters | See the entry |
 | [1406](bug-1406-a-backup-lacks-the-historys-rosters.md) | A backup lacked the rosters beside the history | See the entry |
 | [1465](bug-1465-a-closing-after-the-package.md) | A closing after the new package passed the upgrade's guard | See the entry |
+| [1620](bug-1620-an-old-backup-after-a-start.md) | An old backup is trusted without rosters if the witness has started once | See the entry |

@@ -71,3 +71,4 @@
 | [1462](bug-1462-a-waiting-datum-refuses-a-vacate.md) | A datum that waited had a `vacate` refused | See the entry |
 | [1463](bug-1463-a-datum-waits-for-a-gauge-that-is-replaced.md) | A datum waited for a gauge that its own list replaced | See the entry |
 | [1464](bug-1464-no-rebuild-on-a-new-datum.md) | A dark reach could not be rebuilt on a new datum | See the entry |
+| [1621](bug-1621-a-datum-counts-a-swap-that-must-wait.md) | A datum counts a swap that another one holds up, and the reach goes dark | See the entry |
