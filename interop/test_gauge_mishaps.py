@@ -100,3 +100,21 @@ def test_known_issue_an_odd_fault_code_proves_no_wrong_order(station_file):  # n
 @pytest.mark.xfail(strict=True, raises=FalseLevelError, reason="no row above shows the width")
 def test_known_issue_a_first_row_that_is_cut_and_then_ended_gives_no_level(first_sample):
     demand_no_other_level(first_sample("seconds,level_mm,volts\n{2},34\n"))
+
+
+@pytest.mark.xfail(strict=True, raises=FalseLevelError, reason="the first has made the width usual")
+def test_known_issue_a_second_cut_row_gives_no_level(first_sample):
+    text = "seconds,level_mm,volts\n{0},3410,12\n{1},34\n{2},34\n"
+    demand_no_other_level(first_sample(text), 3410)
+
+
+@pytest.mark.xfail(strict=True, raises=FalseLevelError, reason="it looks like a row that was cut")
+def test_known_issue_a_whole_short_row_counts_after_a_steep_fall(first_sample):
+    demand_no_other_level(first_sample("seconds,level_mm,volts\n{1},3410,12\n{2},341\n"), 341)
+
+
+@pytest.mark.xfail(strict=True, raises=NoReportError, reason="it looks like a header without levels")
+def test_known_issue_a_line_of_words_with_a_columns_name_costs_no_later_row(first_sample):
+    text = "seconds,level_mm\n{0},3410\nclock set, seconds\n{2},3412\n"
+    if (sample := first_sample(text)) != "3412 mm":
+        raise NoReportError(sample)

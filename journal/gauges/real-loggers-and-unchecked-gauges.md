@@ -28,7 +28,11 @@ An upgraded station is known by the format of its data directory. Earlier releas
 |---|---|
 | Take the usual width from the first 100 rows, and guess from the cells whether a level was cut or split | Built first. It missed a row that had run into the next (bug 1421), and silenced loggers whose width had changed (bug 1423) |
 | Leave out every row of an unusual width | Rejected: a logger that writes its last column only now and then would lose many rows |
-| **Take the usual width from the five rows above, and believe an unusual row only near the last level** | Chosen. A cut or a split takes nine tenths of a level. A false level that passes is within 100 mm of the one that would have held anyway |
+| Take the usual width from most of the five rows above, and believe an unusual row only near the last level | Built second. With two widths in turn every row was unusual, and one step of the river silenced the logger (bug 1640) |
+| Believe every row that fits the header, as 0.3.0 did | Rejected: one power cut gives 34 mm for 3,410 mm (bug 1306) |
+| **Doubt a row only if it is narrower or wider than all five rows above, and its level shows damage** | Chosen. A cut or a split takes nine tenths of a level, which a river seldom does. A doubted row makes its own width usual, so the doubt cannot last. The price is that a second damaged row within five counts |
+
+Seeded tests draw loggers' habits, and compare each row with the same file read as a recording. They found three more lines that passed for headers. A torn header that runs into a row is now known by the row's Unix time. Two rows that run together and end in both columns' names still look like a new header.
 
 ## A time that goes backwards
 

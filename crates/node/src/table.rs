@@ -94,12 +94,10 @@ pub fn keyword(text: &str) -> String {
     text.to_lowercase().replace([' ', '-'], "_")
 }
 
-/// Whether a line that is no comment has one of these columns as a cell, whatever its separator.
-pub(crate) fn names_any(line: &str, columns: &[&str]) -> bool {
+/// A line cut at every separator, even within quotes.
+pub(crate) fn rough_cells(line: &str) -> impl Iterator<Item = &str> {
     let cells = line.split(|it| u8::try_from(it).is_ok_and(|it| SEPARATORS.contains(&it)));
-    let mut cells = cells.map(|it| it.trim().trim_matches('"')).peekable();
-    !cells.peek().is_some_and(|it| it.starts_with('#') && *it != "#")
-        && cells.any(|it| it.starts_with(char::is_alphabetic) && columns.contains(&&*keyword(it)))
+    cells.map(|it| it.trim().trim_matches('"'))
 }
 
 fn rows(text: &str, separator: u8) -> impl Iterator<Item = Result<Row, BadRow>> {

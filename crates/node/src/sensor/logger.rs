@@ -6,7 +6,7 @@
 use anyhow::{Result, anyhow, ensure};
 
 use super::trace::{COLUMNS, Columns, Row, Trace};
-use crate::measurement::has_value;
+use crate::measurement::{has_value, is_no_data_code, parse_whole_mm};
 use crate::table;
 
 /// The year 2286. A row that was torn in its time runs into the next row's, and gives more than this.
@@ -15,8 +15,10 @@ const LATEST_MS: i64 = 10_000_000_000_000;
 const UNIX_TIMES_FROM: i32 = 1_000_000_000;
 /// So many rows above a row show how the logger writes.
 const TELLING_ROWS: usize = 5;
-/// A row of an unusual width is believed if its level is within this, and a tenth, of the last row's.
+/// A row of any width is believed if its level is within this of the last.
 const NEAR_MM: u32 = 100;
+/// A cut or a split leaves a tenth of a level at most, and the river may have doubled since the last.
+const LEAP: u32 = 5;
 
 /// The rows that count, and what is wrong with the last that does not.
 pub(super) fn read(text: &str) -> Result<(Trace, Option<String>)> {
@@ -38,27 +40,60 @@ pub(super) fn read(text: &str) -> Result<(Trace, Option<String>)> {
 /// Cuts the text above each new header. Gives each part with the number of lines above it.
 fn parts(text: &str) -> Vec<(usize, &str)> {
     let (mut parts, mut start, mut end, mut lines_above) = (Vec::new(), 0, 0, 0);
-    let mut header: Option<&str> = None;
+    let (mut header, mut is_below_header) = (None::<&str>, false);
     for (number, line) in text.split_inclusive('\n').enumerate() {
         let names = line.trim();
         // A power cut may tear a repeated header, or the row before it.
         let is_repeat = header.is_some_and(|it| names.ends_with(it) || it.starts_with(names));
-        if !is_repeat && table::names_any(line, &COLUMNS) {
-            let has_units = header.is_some() && number == lines_above + 1;
-            if !has_units || Columns::read(line).is_ok() {
-                parts.push((lines_above, &text[start..end]));
-                (start, lines_above, header) = (end, number, Some(names));
-            }
+        // A line of units may follow a header.
+        if !is_repeat
+            && is_a_header(names, header)
+            && (!is_below_header || Columns::read(line).is_ok())
+        {
+            parts.push((lines_above, &text[start..end]));
+            (start, lines_above, header) = (end, number, Some(names));
         }
+        is_below_header = header.is_some_and(|it| names.ends_with(it));
         end += line.len();
     }
     parts.push((lines_above, &text[start..]));
     parts
 }
 
+/// A row may name a column too: as a unit, in a remark, or where a torn header has run into it.
+fn is_a_header(line: &str, header_above: Option<&str>) -> bool {
+    let cells = || table::rough_cells(line);
+    let is_a_column =
+        |it: &str| it.starts_with(char::is_alphabetic) && COLUMNS.contains(&&*table::keyword(it));
+    let first = cells().next().unwrap_or_default();
+    let is_comment = first.starts_with('#') && first != "#";
+    let ends_in_a_unix_time =
+        |it: &str| it.bytes().rev().take_while(u8::is_ascii_digit).count() > 9;
+    let runs_into_a_row =
+        first.starts_with(char::is_alphabetic) && cells().any(ends_in_a_unix_time);
+    if is_comment || runs_into_a_row || !cells().any(is_a_column) {
+        return false;
+    }
+    if cells().all(|it| it.parse::<f64>().is_err()) {
+        // An odd quote belongs to a remark of several lines.
+        return line.matches('"').count().is_multiple_of(2);
+    }
+    // With a number it needs both names. A torn row may have run into the first.
+    COLUMNS.iter().all(|column| cells().any(|it| table::keyword(it).ends_with(column)))
+        && !header_above.is_some_and(|header| begins_with_a_row(&format!("{header}\n{line}")))
+}
+
+fn begins_with_a_row(text: &str) -> bool {
+    Columns::read(text).is_ok_and(|(columns, mut lines)| {
+        matches!(lines.next(), Some(Ok(row)) if columns.offset_ms(&row.cells).is_ok())
+    })
+}
+
 #[derive(Default)]
 struct Log {
     rows: Vec<Row>,
+    /// Of the last row that counted and had a level.
+    last_mm: Option<i32>,
     last_bad: Option<String>,
 }
 
@@ -87,19 +122,19 @@ impl Log {
     fn add(&mut self, columns: &Columns, cells: &[String], widths: &mut Vec<usize>) -> Result<()> {
         let offset_ms = columns.offset_ms(cells)?;
         ensure!(offset_ms < LATEST_MS, "it is dated centuries in the future, or in milliseconds");
-        let is_odd = has_an_odd_width(columns, cells, widths);
-        widths.push(cells.len());
         let read = columns.value(cells);
         let value = read.as_ref().ok().copied().flatten();
-        let last = self.rows.last().and_then(|it| it.value);
-        let is_near =
-            |(new, old): (i32, i32)| new.abs_diff(old) <= NEAR_MM.min(old.unsigned_abs() / 10);
+        let level_mm = value.filter(|it| !is_no_data_code(*it));
+        let above = &widths[widths.len().saturating_sub(TELLING_ROWS)..];
+        let is_in_doubt = is_in_doubt(columns, cells, above, level_mm.zip(self.last_mm));
+        widths.push(cells.len());
         ensure!(
-            !is_odd || value.zip(last).is_some_and(is_near),
+            !is_in_doubt,
             "it has more or fewer fields than usual, so its level may be cut, split or another row's time"
         );
         let is_a_time = value.is_some_and(|it| (UNIX_TIMES_FROM..i32::MAX).contains(&it));
         ensure!(!is_a_time, "it has run into the next row");
+        self.last_mm = level_mm.or(self.last_mm);
         // What was written later counts: the logger's clock may have been put right.
         let earlier = self.rows.partition_point(|it| it.offset_ms <= offset_ms);
         let is_in_order = earlier == self.rows.len();
@@ -110,17 +145,34 @@ impl Log {
     }
 }
 
-/// Whether the row's width, beside those of the rows just above it, puts its level in doubt.
-fn has_an_odd_width(columns: &Columns, cells: &[String], widths: &[usize]) -> bool {
-    let above = &widths[widths.len().saturating_sub(TELLING_ROWS)..];
-    let votes =
-        |width: &&usize| (above.iter().filter(|it| it == width).count(), **width == columns.count);
-    let Some(&usual) = above.iter().max_by_key(votes) else { return false };
-    match cells.get(columns.level + 1) {
-        None => cells.len() < usual.min(columns.count),
-        // A remark is neither the rest of a split level nor the next row's level.
-        Some(next) => {
-            cells.len() > usual && !(has_value(next) && next.starts_with(char::is_alphabetic))
-        }
-    }
+/// Whether the row is narrower or wider than all those just `above`, and has a level that shows damage.
+/// `levels_mm` are its own and the last. The next row of that width is never in doubt.
+fn is_in_doubt(
+    columns: &Columns,
+    cells: &[String],
+    above: &[usize],
+    levels_mm: Option<(i32, i32)>,
+) -> bool {
+    let next = cells.get(columns.level + 1);
+    let is_short =
+        next.is_none() && above.iter().min().is_some_and(|&it| cells.len() < it.min(columns.count));
+    // A remark is neither the rest of a split level nor the next row's level.
+    let is_wide = above.iter().max().is_some_and(|&it| cells.len() > it)
+        && next.is_some_and(|it| !(has_value(it) && it.starts_with(char::is_alphabetic)));
+    let Some((new, old)) = levels_mm else {
+        // A cut level and the next row's time make a number that is too long.
+        let is_digits = cells[columns.level].bytes().all(|it| it.is_ascii_digit());
+        return is_wide && is_digits && columns.value(cells).is_err();
+    };
+    let dwarfs = |large: i32, small: i32| large.unsigned_abs() / LEAP >= small.unsigned_abs();
+    let next_is_the_level = || {
+        let next_mm = next.and_then(|it| parse_whole_mm(it).ok());
+        next_mm.is_some_and(|it| it.abs_diff(old) <= NEAR_MM)
+    };
+    new.abs_diff(old) > NEAR_MM
+        && ((is_short || is_wide) && dwarfs(old, new)
+            || is_wide && (dwarfs(new, old) || next_is_the_level()))
 }
+
+#[cfg(test)]
+mod habit_tests;

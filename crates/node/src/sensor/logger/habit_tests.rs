@@ -1,0 +1,100 @@
+//! Files of loggers whose habits are drawn from a seed.
+
+use rand_chacha::ChaCha8Rng;
+use rand_core::{RngCore, SeedableRng};
+
+use super::*;
+
+const START_S: i64 = 1_799_579_000;
+const HEADER: &str = "seconds,level_mm,extra,unit\n";
+/// What a logger may write after a level. The last two name both columns.
+const ENDS: [&str; 9] = [
+    "",
+    ",",
+    ",,",
+    ",12.5",
+    ",12.5,V",
+    ",60,seconds",
+    ",\"clock set, seconds\"",
+    ",Level mm,seconds",
+    ",\"seconds, level_mm\"",
+];
+
+fn below(rng: &mut ChaCha8Rng, end: usize) -> usize {
+    rng.next_u32() as usize % end
+}
+
+/// Rows a minute apart, which end in a cycle of up to three ways. The river moves by up to a quarter.
+fn draw(rng: &mut ChaCha8Rng, ends: &[&str]) -> Vec<String> {
+    let mut cycle = Vec::new();
+    for _ in 0..=below(rng, 3) {
+        cycle.extend(vec![ends[below(rng, ends.len())]; 1 + below(rng, 8)]);
+    }
+    let mut level_mm = 1000;
+    let row = |(at, end): (i64, &&str)| {
+        level_mm = (level_mm * (75 + below(rng, 51)) / 100).clamp(200, 9000);
+        let dead = ["", "NaN", "-9999"].get(below(rng, 30));
+        let level = dead.map_or(level_mm.to_string(), |it| (*it).to_owned());
+        format!("{},{level}{end}\n", START_S + 60 * at)
+    };
+    (0..30).zip(cycle.iter().cycle()).map(row).collect()
+}
+
+/// Demands that these rows are read as in a recording, where nothing is guessed.
+fn demand(text: &str, whole: &[String], from: usize) {
+    let recording = Trace::from_text(&format!("{HEADER}{}", whole.concat())).unwrap();
+    let (log, _) = read(text).unwrap();
+    for at in from..whole.len() {
+        let offset_ms = 1000 * (START_S + 60 * at as i64);
+        assert_eq!(log.row_at(offset_ms), recording.row_at(offset_ms), "row {at} of\n{text}");
+    }
+}
+
+#[test]
+fn a_sound_file_is_read_as_a_recording_is() {
+    for seed in 0..100 {
+        let rows = draw(&mut ChaCha8Rng::seed_from_u64(seed), &ENDS);
+        demand(&format!("{HEADER}{}", rows.concat()), &rows, 0);
+    }
+}
+
+#[test]
+fn no_torn_row_or_header_silences_the_rows_below() {
+    for seed in 0..300 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        // Two rows that run together and end in both names look like a new header.
+        let rows = draw(rng, &ENDS[..ENDS.len() - 2]);
+        let torn = [HEADER, &rows[10]][below(rng, 2)];
+        let torn = &torn[..below(rng, torn.len())];
+        let units = format!("{HEADER}seconds,mm,V\n");
+        let then = ["", "\n", "\0\0", HEADER, &units][below(rng, 5)];
+        let text = format!("{HEADER}{}{torn}{then}{}", rows[..10].concat(), rows[11..].concat());
+        demand(&text, &rows, 12);
+    }
+}
+
+fn last_level_mm(rows: &str) -> Option<i32> {
+    read(&format!("seconds,level_mm,note\n{rows}")).unwrap().0.level_mm(i64::MAX)
+}
+
+#[test]
+fn a_leap_in_a_row_of_a_new_width_costs_no_second_row() {
+    assert_eq!(last_level_mm("0,3400,a\n60,340\n120,341\n"), Some(341));
+    assert_eq!(last_level_mm("0,340\n60,3400,12\n120,3410,12\n"), Some(3410));
+}
+
+#[test]
+fn the_next_rows_time_is_no_level() {
+    assert_eq!(last_level_mm("1140,990\n1200,1500,995\n"), Some(990));
+    assert_eq!(last_level_mm("1140,990\n1200,991799579000,995\n"), Some(990));
+}
+
+#[test]
+fn a_remark_of_two_lines_is_no_header() {
+    assert_eq!(last_level_mm("0,990,\"clock set,\nseconds\"\n60,995\n"), Some(995));
+}
+
+#[test]
+fn a_new_header_that_a_torn_row_has_run_into_gives_no_false_level() {
+    assert_eq!(last_level_mm("0,990\n60,99seconds,volts,level_mm\n120,12,995\n"), Some(990));
+}
