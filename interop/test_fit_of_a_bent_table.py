@@ -28,7 +28,9 @@ def demand_the_true_table(tmp_path: Path, bend_mm: int) -> None:
                     raw_mm = round(true_mm + noise.gauss(0, 4))
                     record.write(f"{(1_790_000_000 + seconds) * 1000},{name},{raw_mm}\n")
         fit = "calibrate", "fit", "desk", "--reach=r01", "--only=r01-s31", "-o", "new", "record.csv"
-        assert basin.attempt(*fit).returncode == 0
+        ended = basin.attempt(*fit)
+        assert ended.returncode == 0
+        assert "the river does not turn in this record" in ended.stderr
     [file] = tmp_path.glob("new/table-*")
     table = np.array([row.split(",") for row in file.read_text().split()[1:]], dtype=int).T
     off_mm = max(abs(np.interp(stage_mm(it), *table) - it) for it in range(1150, 2950, 20))

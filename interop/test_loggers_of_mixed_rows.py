@@ -38,8 +38,7 @@ def test_rows_of_two_widths_count_on_a_calm_river(sample_of):
     demand(sample_of(with_volts_in_every_second_row(50)), 1050)
 
 
-@pytest.mark.xfail(strict=True, raises=NoReportError, reason="every row has an unusual width")
-def test_known_issue_rows_of_two_widths_count_after_a_sudden_rise(sample_of):
+def test_rows_of_two_widths_count_after_a_sudden_rise(sample_of):
     demand(sample_of(with_volts_in_every_second_row(150)), 1150)
 
 
@@ -51,7 +50,6 @@ def test_a_remark_costs_no_later_row(sample_of):
     demand(sample_of(with_a_remark("interval, minutes")), 1150)
 
 
-@pytest.mark.xfail(strict=True, raises=NoReportError, reason="a row is taken for a header")
 @pytest.mark.parametrize(
     "lines",
     [
@@ -62,7 +60,7 @@ def test_a_remark_costs_no_later_row(sample_of):
     ],
     ids=["remark", "unit", "parameter", "repeated units"],
 )
-def test_known_issue_a_columns_name_in_a_row_costs_no_later_row(sample_of, lines):
+def test_a_columns_name_in_a_row_costs_no_later_row(sample_of, lines):
     demand(sample_of(lines), 1150)
 
 
@@ -76,6 +74,5 @@ def test_a_missing_level_ends_the_last_one(sample_of):
     demand_no_level_after(sample_of, "@,NaN,12.5")
 
 
-@pytest.mark.xfail(strict=True, raises=FalseLevelError, reason="the row is left out as cut short")
-def test_known_issue_a_missing_level_in_a_short_row_ends_the_last_one(sample_of):
+def test_a_missing_level_in_a_short_row_ends_the_last_one(sample_of):
     demand_no_level_after(sample_of, "@,NaN")

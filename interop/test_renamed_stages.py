@@ -3,8 +3,6 @@
 import shutil
 from pathlib import Path
 
-import pytest
-
 from support.basin import small_basin
 from support.gauge import tcp_gauge
 from support.system import get_json, wait_for
@@ -44,6 +42,5 @@ def demand_a_missed_crest(tmp_path: Path, new_name: str) -> None:
             raise UntoldError
 
 
-@pytest.mark.xfail(strict=True, raises=UntoldError, reason="the former ladder goes by names")
-def test_known_issue_a_missed_crest_is_told_though_its_stage_is_renamed(tmp_path):
+def test_a_missed_crest_is_told_though_its_stage_is_renamed(tmp_path):
     demand_a_missed_crest(tmp_path, "Severe flood")

@@ -6,6 +6,6 @@
 
 **Cause.** `Log::add` in `sensor/logger.rs` leaves out every row of an unusual width that has no level.
 
-**Fix.** Open. Try counting a word for a missing level at any width, since no cut number looks like one.
+**Fix.** A missing level, or a code for no data, counts in a row of any width.
 
-**Test.** `test_known_issue_a_missing_level_in_a_short_row_ends_the_last_one`, in `interop/test_loggers_of_mixed_rows.py`.
+**Test.** `test_a_missing_level_in_a_short_row_ends_the_last_one`, in `interop/test_loggers_of_mixed_rows.py`. `sensor/logger/habit_tests.rs` draws such files from seeds.

@@ -6,6 +6,6 @@
 
 **Cause.** The fix of bug 1426. Without a turn, `best_lag` in `operate/calibrate/curve.rs` believes a lag that straightens the table. A lag that noise has chosen does so if the table is bent.
 
-**Fix.** Open. Such a record cannot tell a lag from a bend. Try objecting if the tables with and without the lag differ by over 50 mm, and asking for a record with a turn. The test must then accept a refusal.
+**Fix.** Open. Such a record cannot tell a lag from a bend, so `calibrate fit` now warns whenever the river moves and does not turn. To refuse the table was rejected: gauges with a true lag would get none from a rise, and the release fits those rightly.
 
 **Test.** `test_known_issue_a_rise_gives_a_bent_table`, in `interop/test_fit_of_a_bent_table.py`.

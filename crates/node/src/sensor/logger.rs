@@ -45,19 +45,23 @@ fn parts(text: &str) -> Vec<(usize, &str)> {
         let names = line.trim();
         // A power cut may tear a repeated header, or the row before it.
         let is_repeat = header.is_some_and(|it| names.ends_with(it) || it.starts_with(names));
+        let is_header = !is_repeat && is_a_header(names, header);
+        let is_respelt = is_header && header.is_some_and(|it| letters(it) == letters(names));
         // A line of units may follow a header.
-        if !is_repeat
-            && is_a_header(names, header)
-            && (!is_below_header || Columns::read(line).is_ok())
-        {
+        if is_header && !is_respelt && (!is_below_header || Columns::read(line).is_ok()) {
             parts.push((lines_above, &text[start..end]));
             (start, lines_above, header) = (end, number, Some(names));
         }
-        is_below_header = header.is_some_and(|it| names.ends_with(it));
+        is_below_header = is_respelt || header.is_some_and(|it| names.ends_with(it));
         end += line.len();
     }
     parts.push((lines_above, &text[start..]));
     parts
+}
+
+/// What every spelling of a header has in common.
+fn letters(header: &str) -> String {
+    table::keyword(header).replace(['"', '_'], "")
 }
 
 /// A row may name a column too: as a unit, in a remark, or where a torn header has run into it.

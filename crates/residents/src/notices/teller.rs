@@ -47,8 +47,14 @@ struct Ladder {
 
 impl Ladder {
     fn applied_to(&self, place: &Place) -> Place {
-        let at_its_level =
-            |it: &Stage| Some(Stage { level_mm: *self.levels_mm.get(&it.name)?, ..it.clone() });
+        let is_lost = |name: &String| place.stages.iter().all(|it| it.name != *name);
+        let is_renamed = |it: &Stage| {
+            self.levels_mm.iter().any(|(name, mm)| *mm == it.level_mm && is_lost(name))
+        };
+        let at_its_level = |it: &Stage| match self.levels_mm.get(&it.name) {
+            Some(&level_mm) => Some(Stage { level_mm, ..it.clone() }),
+            None => is_renamed(it).then(|| it.clone()),
+        };
         let mut stages = Vec::from_iter(place.stages.iter().filter_map(at_its_level));
         stages.sort_by_key(|it| it.level_mm);
         Place { stages, hysteresis_mm: self.hysteresis_mm, ..place.clone() }

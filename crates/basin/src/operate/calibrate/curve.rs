@@ -86,6 +86,12 @@ impl Fit {
         })
     }
 
+    /// Whether the river moved one way only, so that a lag and a bend of the table look alike.
+    pub fn may_hide_a_lag(&self, reference: &Series) -> bool {
+        let [low_mm, high_mm] = self.range_mm;
+        high_mm - low_mm > MIN_BAND_MM && f64::from(reference.turn_mm()) < MIN_BAND_MM
+    }
+
     /// Why the table should not be ordered.
     pub fn objection(&self) -> Option<String> {
         if self.steady_mm.is_some_and(|it| it > MAX_STEADY_RESIDUAL_MM) {

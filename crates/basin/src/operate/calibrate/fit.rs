@@ -90,6 +90,12 @@ pub async fn run(args: Args) -> Result<()> {
     let tables = Vec::from_iter(fits.iter().filter_map(|(it, fit)| Some((*it, accepted(fit)?))));
     ensure!(!tables.is_empty(), "no station has a table that fits");
     args.write(&register, &tables)?;
+    if tables.iter().any(|(_, fit)| fit.may_hide_a_lag(&reference)) {
+        note(format_args!(
+            "warning: the river does not turn in this record, so a gauge's lag cannot be told from a \
+             bend in its table. The tables may be off, whatever their residuals: fit a record with a crest."
+        ));
+    }
     let keyed = tables.iter().filter_map(|(station, fit)| {
         Some((register.member(station)?.key, Some(fit.table.clone())))
     });

@@ -98,3 +98,9 @@ fn a_remark_of_two_lines_is_no_header() {
 fn a_new_header_that_a_torn_row_has_run_into_gives_no_false_level() {
     assert_eq!(last_level_mm("0,990\n60,99seconds,volts,level_mm\n120,12,995\n"), Some(990));
 }
+
+#[test]
+fn a_header_in_another_spelling_keeps_what_the_decimals_mean() {
+    let rows = "0,1002.000\n\"Seconds\",\"Level mm\",\"Note\"\n60,998.000\n";
+    assert_eq!(last_level_mm(rows), Some(998));
+}
