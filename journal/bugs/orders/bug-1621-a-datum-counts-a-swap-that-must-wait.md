@@ -7,9 +7,8 @@ Without the swaps the datum waits. Without the datum the swap waits. In both cas
 
 **Cause.** Commit 5bd9af3 goes dark too, since no datum waits there. By the code, the fix of bug 1009 ended that, and the fix of bug 1463 brought it back. `judge_gauges` in `crates/protocol/src/enactment/viability.rs` judges each swap behind the datum as if it came first. But once one unguarded leaver has gone, `judge_old_shares` holds up the next. The list orders swaps one after another only for leavers that were absent at the plan.
 
-**Fix.** A swap whose unguarded leaver has signed no word counts only if no earlier unfinished step takes out an unguarded station. Steps that are ready go in the list's order. The datum then waits, and the reach signs on the old one.
-To count it only if no later step could pass it either would have made the datum wait in ordinary lists, whose first leaver has died since the plan.
+**Fix.** The counting of swaps is undone, so the datum waits and the reach signs on the old one. A first form left out only a swap whose silent leaver came after another unguarded one. It passed the tests, but a counted swap can also lapse, be cancelled or be passed by a later one. A dark reach is worse than an order that waits.
 
-**Cost.** If the first swap's newcomer falls silent just after the datum, a later swap can still pass it. And a leaver can die just after the datum. The reach may then be dark until new orders.
+**Cost.** Bug 1463 is open again.
 
-**Test.** `test_a_datum_counts_no_swap_that_must_wait_for_an_erasure` in `interop/test_datums_after_a_fix.py`. `o11_a_datum_counts_no_swap_that_would_wait_for_a_dead_leavers_erasure` and `o11_a_datum_counts_each_swap_that_can_be_made`.
+**Test.** `test_a_datum_counts_no_swap_that_must_wait_for_an_erasure` in `interop/test_datums_after_a_fix.py`. `o11_a_datum_counts_no_swap_that_would_wait_for_a_dead_leavers_erasure`.

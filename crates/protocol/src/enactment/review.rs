@@ -88,11 +88,8 @@ impl Review<'_> {
     fn enactment(&self, index: u8, skipped: Seats) -> Option<Enactment> {
         let (list, roster) = (self.log.list()?, self.rosters.newest());
         let step = list.statement.steps.get(usize::from(index))?;
-        let swaps = self.swaps_behind((step, index));
         let needed = self.ready.iter().filter(|Signed { statement: it, .. }| {
-            let mut steps = swaps.iter().map(|(swap, _)| *swap).chain([step]);
-            it.is_good(roster, self.time_ms)
-                && steps.any(|step| needs_word_of(&step.change, roster, &it.author))
+            it.is_good(roster, self.time_ms) && needs_word_of(&step.change, roster, &it.author)
         });
         let by_author = BTreeMap::from_iter(needed.map(|it| (it.statement.author, *it)));
         Some(Enactment {
@@ -207,7 +204,7 @@ impl Review<'_> {
     }
 
     /// The date comes last, so that the operator is told of a wait that will not end by itself.
-    pub(super) fn judge(&self, (step, index): (&Step, u8), next: &Roster) -> Result<(), Wait> {
+    fn judge(&self, (step, index): (&Step, u8), next: &Roster) -> Result<(), Wait> {
         let roster = self.rosters.newest();
         // A waiver names the charter's stations, and is signed by the charter's authority (K2).
         let outdates_waivers = step.change.changes_a_station()
@@ -247,7 +244,7 @@ impl Review<'_> {
         }
         let waits_for_gauges = self.waits_for_gauges((step, index), next);
         if waits_for_gauges {
-            self.judge_gauges((step, index), next)?;
+            self.judge_gauges(step, next)?;
         }
         let has_come = roster.from_epoch <= roster.schedule.epoch_at(self.time_ms);
         wait_unless(has_come, || Wait::Date(roster.from_epoch))?;

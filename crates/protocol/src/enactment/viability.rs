@@ -34,51 +34,10 @@ impl Review<'_> {
             && !self.log.list().is_some_and(|it| it.statement.steps.iter().zip(0..).any(is_urgent))
     }
 
-    /// The swaps that follow this calibration, and no other unfinished step.
-    pub(super) fn swaps_behind(&self, (step, index): (&Step, u8)) -> Vec<(&Step, u8)> {
-        let (Change::Recalibrate(_), Some(list)) = (&step.change, self.log.list()) else {
-            return Vec::new();
-        };
-        let is_behind = |(Step { change, conditions }, at): &(&Step, u8)| {
-            change.swap().is_some()
-                && !self.is_over(*at)
-                && conditions.after.iter().filter(|it| !self.is_over(**it)).eq([&index])
-        };
-        list.statement.steps.iter().zip(0..).filter(is_behind).collect()
-    }
-
-    fn is_over(&self, index: u8) -> bool {
-        self.state.orders.list.is_some_and(|it| it.enacted.with(it.skipped).contains(index))
-            || self.has_expired(index, self.time_ms)
-    }
-
-    /// Once an unguarded leaver has gone, the next must confirm an erasure (O6). A dead one never does.
-    fn would_await_a_silent_leaver(&self, (swap, index): (&Step, u8)) -> bool {
-        let steps = self.log.list().map_or(&[][..], |it| &it.statement.steps);
-        let mut earlier = steps.iter().zip(0..index).filter(|(_, at)| !self.is_over(*at));
-        self.unguarded_leavers(swap).iter().any(|it| self.word_of(&it.key).is_none())
-            && earlier.any(|(it, _)| !self.unguarded_leavers(it).is_empty())
-    }
-
-    /// Enough stations of the next roster must have levels, and so must each newcomer. A swap that waits
-    /// for this step alone counts as made, since it may be what replaces the dead gauge.
-    pub(super) fn judge_gauges(
-        &self,
-        (step, index): (&Step, u8),
-        next: &Roster,
-    ) -> Result<(), Wait> {
+    /// Enough stations of the next roster must have levels, and so must each newcomer. No later swap
+    /// counts, since it may wait, lapse or be cancelled, and leave the reach dark.
+    pub(super) fn judge_gauges(&self, step: &Step, next: &Roster) -> Result<(), Wait> {
         let has_a_level = |it: &Member| self.word_of(&it.key).is_some_and(Ready::has_a_level);
-        let mut next = next.clone();
-        for (swap, at) in self.swaps_behind((step, index)) {
-            let was_listed = |it: &_| self.rosters.last_listing(it).is_some();
-            if swap.change.new_stations().all(has_a_level)
-                && !self.would_await_a_silent_leaver((swap, at))
-                && self.judge((swap, at), self.rosters.newest()).is_ok()
-                && let Ok(it) = swap.apply(&next, next.from_epoch.saturating_add(1), was_listed)
-            {
-                next = it;
-            }
-        }
         let able = next.stations.iter().filter(|it| !it.is_vacant());
         let (reporting, mut silent): (Vec<_>, Vec<_>) =
             able.partition(|it| has_a_level(it) && !next.annex.awaits_table(&it.key));
