@@ -4,6 +4,7 @@
 //! witness also appends them to a log, which each relay reads from where it has stopped. A station forgets
 //! its reports once they are in that log, so the log is synced.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::sync::Mutex;
@@ -32,9 +33,24 @@ pub(super) struct LateLog {
     open: Mutex<Option<(u64, usize)>>,
     /// How many reports this run has appended.
     logged: AtomicU64,
+    /// The files of the last listing, and the highest number of any listing.
+    listed: Mutex<(BTreeSet<u64>, u64)>,
 }
 
 impl LateLog {
+    /// The numbers of its files, in order. One that appears among the old ones voids the receipts so far,
+    /// since a relay's cursor may have passed it while it was away.
+    pub(super) fn list_again(&self, files: &ReportFiles) -> Result<Vec<u64>, StoreError> {
+        let (known, highest) = &mut *lock(&self.listed);
+        let numbers = numbers(files.dir())?;
+        if numbers.iter().any(|it| *it < *highest && !known.contains(it)) {
+            files.begin_an_edition();
+        }
+        *highest = numbers.last().map_or(*highest, |it| (*it).max(*highest));
+        *known = numbers.iter().copied().collect();
+        Ok(numbers)
+    }
+
     pub(super) fn is_saved(&self) -> bool {
         lock(&self.unsaved).is_empty()
     }
@@ -103,8 +119,9 @@ impl Archive {
     pub fn late_reports(&self, cursor: LateCursor) -> Result<Option<LateReportsJson>, StoreError> {
         let generation = self.roster_at(Epoch::MAX).map_or(0, |it| it.generation);
         let mut answer = LateReportsJson { generation, next: cursor, reports: Vec::new() };
-        let Some(dir) = self.report_files().map(ReportFiles::dir) else { return Ok(Some(answer)) };
-        let (numbers, has_all_rosters) = (numbers(dir)?, self.is_current());
+        let Some(files) = self.report_files() else { return Ok(Some(answer)) };
+        let (dir, numbers) = (files.dir(), self.held_reports().late.list_again(files)?);
+        let has_all_rosters = self.is_current();
         let first = numbers.iter().position(|it| *it == cursor.file).unwrap_or(0);
         for &file in &numbers[first..] {
             let path = path(dir, file, EXTENSION);
@@ -152,9 +169,9 @@ fn next_number(dir: &Path) -> Result<u64, StoreError> {
     Some((last + 1).max(now_ms())).filter(|it| *it < u64::MAX).ok_or_else(no_room)
 }
 
-/// Deletes the log's files whose numbers are lower.
-pub(super) fn delete_before(dir: &Path, number: u64) -> Result<(), StoreError> {
-    let old = list(dir, EXTENSION)?.into_iter().filter(|it| *it < number);
-    let mut paths = old.map(|it| path(dir, it, EXTENSION));
+/// Deletes those of the listed files whose numbers are lower.
+pub(super) fn delete_before(dir: &Path, listed: &[u64], number: u64) -> Result<(), StoreError> {
+    let old = listed.iter().filter(|it| **it < number);
+    let mut paths = old.map(|it| path(dir, *it, EXTENSION));
     paths.try_for_each(|path| durable::remove_if_present(&path).map_err(at(&path)))
 }

@@ -7,7 +7,7 @@
 use basin_api::wire::Copied;
 use basin_reading::Epoch;
 
-use super::{Keeper, ReportFiles, late};
+use super::{Keeper, late};
 use crate::{Archive, StoreError, now_ms};
 
 /// So many epochs' reports stay though they are copied: a day at the usual period, and 37 MB for 30 stations.
@@ -81,15 +81,18 @@ impl Archive {
 
     /// The caller has verified that every relay has copied so much of this edition.
     pub fn delete_copied_reports(&self, edition: u64, copied: Copied) -> Result<(), StoreError> {
-        self.report_files().map_or(Ok(()), ReportFiles::list_again)?;
-        let Some(files) = self.report_files().filter(|it| it.edition() == edition) else {
+        let Some(files) = self.report_files() else { return Ok(()) };
+        files.list_again()?;
+        let late_files = self.held_reports().late.list_again(files)?;
+        if files.edition() != edition {
             return Ok(());
-        };
+        }
         let is_copied = |last: Epoch| last < copied.before_epoch && !self.is_spare(last);
         let mut old = files.spans().into_iter().filter(|it| is_copied(*it.end()));
         old.try_for_each(|it| files.delete(*it.start()))?;
         late::delete_before(
             files.dir(),
+            &late_files,
             copied.before_late_file.min(now_ms().saturating_sub(DAY_MS)),
         )
     }
