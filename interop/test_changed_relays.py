@@ -164,6 +164,31 @@ def test_a_relay_without_stages_stands_in_for_none_that_has_them(tmp_path):
         assert checked.returncode and "residents have no source" in checked.stdout
 
 
+@pytest.mark.parametrize("listed", ["r01", "r02"])
+def test_a_reach_that_has_no_stages_by_design_keeps_its_source_when_a_relay_dies(tmp_path, listed):
+    with commissioned(tmp_path, ("relay1", "relay2")) as basin:
+
+        def view() -> dict:
+            views = json.loads(basin.attempt("fleet", "desk", "--json").stdout)
+            return next(it for it in views if it["reach"] == "r01")
+
+        basin.charter("r02", [*WITNESSES, "relay1", "relay2"])
+        settings = re.sub("stages = .*", "stages = []", RESIDENTS).replace("r01", listed)
+        for relay in "relay1", "relay2":
+            config = basin.config(relay)
+            config.with_name("pins").joinpath("residents.toml").write_text(settings)
+            config.write_text('residents = "pins/residents.toml"\n' + config.read_text())
+            basin.join(relay)
+            wait_for("its page", lambda it=relay: status_of(basin.url("/alerts.atom", it)) == 200)
+        wait_for("both relays", lambda: view()["relays_up"] == 2)
+        basin.kill("relay1")
+        left = view()
+        assert left["relays_up"] == 1 and "residents have no source" not in str(left["notes"])
+        wait_for(
+            "a passing check", lambda: not basin.attempt("fleet", "desk", "--check").returncode
+        )
+
+
 def test_reports_are_deleted_though_a_relay_serves_only_another_reach(basin, past):
     basin.charter("r02", [*WITNESSES, "relay1"])
     wait_for("the witnesses' copies", lambda: len(report_files(basin, "r02")) >= len(WITNESSES))

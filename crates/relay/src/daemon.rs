@@ -239,6 +239,7 @@ impl Relay {
         if let Some(settings) = settings.clone() {
             let residents = Residents::new(settings, &config.http, &self.alerts, self.archives());
             server = server.routes(residents.routes().merge(stage_routes.unwrap_or_default()));
+            server = server.for_residents();
             fallback = Some(residents.fallback());
             for peer in &config.peers {
                 let (client, borrower) = (self.services.client.clone(), residents.borrower());

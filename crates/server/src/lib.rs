@@ -144,6 +144,7 @@ struct Api {
     all_events: Option<broadcast::Sender<Bytes>>,
     round_interval: Duration,
     is_station: bool,
+    has_residents: bool,
     /// What each kind of work may keep busy. With none, the server starts no threads.
     cores: usize,
     queues: Queues,
@@ -180,6 +181,7 @@ impl Server {
             new_reaches: new.map(Archive::reach).collect(),
             round_interval: ROUND_INTERVAL,
             is_station: false,
+            has_residents: false,
             order_turns: archives.keys().map(|&it| (it, Semaphore::new(1).into())).collect(),
             archives,
             on_request: None,
@@ -220,6 +222,12 @@ impl Server {
     /// Offers `/v1/stream`, and takes no orders.
     pub fn for_relay(mut self) -> Self {
         self.api.all_events = Some(stream::channel_for(self.api.archives.len()));
+        self
+    }
+
+    /// For a relay that has settings for residents, with or without flood stages.
+    pub fn for_residents(mut self) -> Self {
+        self.api.has_residents = true;
         self
     }
 

@@ -40,6 +40,9 @@ pub async fn health(State(api): State<Arc<Api>>) -> Response {
     if !unwarned.is_empty() {
         body["without_stages"] = unwarned.into();
     }
+    if api.is_relay() && !api.has_residents {
+        body["without_residents"] = true.into();
+    }
     Cache::Never.on((status, Json(body)))
 }
 

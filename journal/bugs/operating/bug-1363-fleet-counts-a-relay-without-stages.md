@@ -10,4 +10,4 @@
 
 **Tests.** `test_a_relay_without_stages_stands_in_for_none_that_has_them`.
 
-**Cost.** A basin without alerts fails the check while one of its relays is silent, since that one may have had the stages.
+**Cost.** A basin whose relays have no `residents` setting fails the check while one of them is silent, since that one may have had the stages. At first that also hit every reach that has no stages by design ([bug 1710](bug-1710-fleet-counts-no-relay-for-a-reach-without-stages.md)).

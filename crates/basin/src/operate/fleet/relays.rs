@@ -51,6 +51,7 @@ struct Health {
     warning_codes: Vec<Code>,
     failing: Option<BTreeSet<String>>,
     without_stages: BTreeSet<String>,
+    without_residents: bool,
 }
 
 #[derive(Deserialize)]
@@ -106,8 +107,11 @@ impl Relays {
             let own = Vec::from_iter(self.0.iter().filter(|(it, _)| it.may_serve(reach)));
             let answers = Vec::from_iter(own.iter().filter_map(|(_, it)| it.as_ref()));
             let has_stages = |it: &&Answer| it.staged.contains(&view.reach);
-            // A basin may give no flood alerts at all. Only the word of all its relays shows that.
-            let needs_stages = answers.len() < own.len() || answers.iter().any(has_stages);
+            // A reach may have no stages by design. A relay's settings for residents show that, or
+            // else the word of all relays.
+            let is_unknown =
+                answers.len() < own.len() && answers.iter().all(|it| it.health.without_residents);
+            let needs_stages = is_unknown || answers.iter().any(has_stages);
             let sound = answers.iter().filter(|it| it.sound.contains(&view.reach));
             let up = sound.filter(|it| !needs_stages || has_stages(it)).count();
             view.relays_up = (!own.is_empty()).then_some(up);
