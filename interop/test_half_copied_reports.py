@@ -1,0 +1,86 @@
+"""Step 6 of replace-a-relay.md, while the new relay has only a part of the leaver's last file."""
+
+import re
+
+import pytest
+
+from support.joined import WITNESSES, commissioned
+from support.link import BAD_GATEWAY, Link
+from support.system import get_json, status_of, wait_for
+from test_changed_relays import are_gone, holds_within, past, report_files, tell_the_keys  # noqa: F401
+
+FILE_EPOCHS = 720
+# One answer has the reports of 40 epochs.
+OVER_AN_ANSWER = 44
+
+
+class HalfCopiedError(Exception):
+    pass
+
+
+def fail_at(link: Link, epoch: int) -> None:
+    """The link goes down when it is first asked for the reports of this epoch."""
+
+    class Failing(link.RequestHandlerClass):
+        def do_GET(self):
+            span = re.search(r"/reports\?from=(\d+)&to=(\d+)", self.path)
+            if span and int(span[1]) <= epoch <= int(span[2]):
+                link.state = BAD_GATEWAY
+            super().do_GET()
+
+    link.RequestHandlerClass = Failing
+
+
+@pytest.mark.parametrize(
+    "link_fails",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, raises=HalfCopiedError, reason="bug 1701")
+        ),
+    ],
+)
+def test_known_issue_a_relay_may_go_only_once_its_successor_has_its_reports(
+    tmp_path,
+    past,  # noqa: F811
+    link_fails: bool,
+):
+    with commissioned(tmp_path) as basin, Link(basin.address("relay1")) as link:
+        # A stream through the link ends with an error when its relay is killed.
+        link.handle_error = lambda *_: None
+        epoch = basin.latest()["epoch"] + OVER_AN_ANSWER
+        epoch += max(0, OVER_AN_ANSWER - epoch % FILE_EPOCHS)
+        path = f"/v1/reaches/r01/epochs/{epoch}/reports"
+        wait_for("that epoch", lambda: basin.latest()["epoch"] > epoch + 4)
+        wait_for("the reports", lambda: get_json(basin.url(path)))
+        basin.kill(*basin.addresses)
+        past.close()
+        old_files = report_files(basin, "r01")
+        assert len(old_files) >= len(WITNESSES)
+        tell_the_keys(basin, "relay1")
+        for name in list(basin.addresses):
+            basin.join(name)
+        wait_for("the receipts", lambda: are_gone(old_files))
+
+        if link_fails:
+            fail_at(link, epoch)
+        relays = f"127.0.0.1:{link.server_port},{basin.address('relay3')}"
+        basin.run("enrol", "desk", f"--relays={relays}")
+        basin.join("relay3")
+        basin.wait_until_healthy("relay3")
+
+        def passes_step_6() -> bool:
+            old, new = (
+                set(get_json(basin.url("/v1/reaches/r01/reports/held", it)))
+                for it in ("relay1", "relay3")
+            )
+            return old <= new and status_of(basin.url("/healthz", "relay3")) == 200
+
+        if not holds_within(basin, 40, passes_step_6):
+            assert link_fails
+            return
+        if not holds_within(basin, 10, lambda: status_of(basin.url(path, "relay3")) == 200):
+            assert status_of(basin.url(path)) == 200
+            assert all(status_of(basin.url(path, it)) != 200 for it in WITNESSES)
+            if passes_step_6():
+                raise HalfCopiedError(f"only the leaver has the reports of epoch {epoch}")
