@@ -194,10 +194,11 @@ fn rebuild_after_a_growth(old: usize) -> Vec<basin_reading::Epoch> {
     assert_signs_again(&mut world, steps);
     assert!(world.run_until(2 * MINUTE_MS, has_one_sharing_of_the_newest_roster));
     let seating = world.rosters.get(2).unwrap().from_epoch..world.roster().from_epoch;
-    let (late, others): (Vec<_>, Vec<_>) = world
-        .heal_and_judge()
-        .into_iter()
-        .partition(|it| it.promise == Promise::OnTime && seating.contains(&it.epoch));
+    assert!(seating.clone().count() <= 3 * lost.len(), "the heirs take {seating:?}");
+    let (late, others): (Vec<_>, Vec<_>) = world.heal_and_judge().into_iter().partition(|it| {
+        let is_withheld = it.promise == Promise::OnTime && it.detail.contains("never signed");
+        is_withheld && seating.contains(&it.epoch)
+    });
     assert_eq!(others, [], "{old} old stations are lost, and heirs come in {seating:?}");
     late.iter().map(|it| it.epoch).collect()
 }

@@ -1,0 +1,41 @@
+# The checks of the first fixes for 0.4.0
+
+## Independent tests
+
+Three tested the release `5bd9af3d`, and found 24 bugs: the core with a record against the promises (1200 to 1205), the clients (1230 to 1239) and the operator's tools (1260 to 1267).
+Eight more tried to break the fixes on real processes. They found 39 bugs, and over half of those came with a fix.
+
+| Fixes tried | Bugs found |
+|---|---|
+| Failed reads, receipts and rosters | 1400 to 1408 |
+| Warnings and gauges | 1420 to 1426 |
+| Levels, records and dams | 1440 to 1443 |
+| Orders and closings | 1460 to 1465 |
+| Dropped seats, history from a relay, the operator's tools | 1600 to 1603 |
+| The fixes of 1400 to 1408, and 1460 to 1464 | 1620, 1621 |
+| The fixes of 1420 to 1426, and 1440 to 1443 | 1640 to 1644 |
+| The fixes of 1600 to 1603 | 1700, 1701 |
+
+**No independent test has tried** the fixes of 1620, 1621, 1640 to 1644, 1690, 1700, 1701 and 1710, nor the refusal of charters with four witnesses.
+
+Two lessons. Each guess about a logger's rows bred another bug (1304, 1420 to 1423, 1640 to 1642), until a seeded test drew loggers' habits. And a new wait in an order holds up whatever stands behind it in the list (1460 to 1464). The fix of 1463 let a list darken a reach (1621), and was undone.
+
+## The judges
+
+- The simulator's judge no longer lets a level be 100 mm off beside slow honest stations. `promises/` no longer excuses a blank `fleet` after a resize, or secrets that a station keeps past a closing.
+- The rigs of `interop/` and of the commands fail on a panic in any log.
+- The simulator's judge does not know that a dark reach waits for its last heir (bug 1010). One scene shows that as an expected failure, and its twin demands everything else.
+
+## Runs
+
+All ran beside builds and other tests.
+
+| What | Result |
+|---|---|
+| The scripts of the bugs that were known at `5bd9af3d` | 73 of 88 right. Thirteen are wrong, and are among the known issues: eight of overload and limits, two of updates, a lost port, a wild gauge's first scorecard, and a long outage. One needs the program of 0.2.0, and one, of a dark reach's cost, gave up before its verdict |
+| The scripts of earlier bugs, before the fixes of 1400 onwards | 121 of 150 right. Twenty of the others were stale or past mending at `5bd9af3d` too. Eight charter four witnesses, which is now refused, and are right with five. One has a gauge whose byte order cannot be proved, and is right with values that prove it |
+| `scripts/promises --seed 8101`, the five scenes of resizes and closings | P103 broke within the documents' conditions, which is bug 1710. P2 and P7 broke by their plain words, past the fault limits |
+| The upgrade from the real `5bd9af3d`, beside a closed reach | Passed |
+| Drawn lists of orders in the simulator | About 360 seeds, at 3 s each, and no liars |
+
+Not run: the rest of `scripts/promises`, the `long` and `full` campaigns (so not a calibrated basin's day among liars), the mutations of `scripts/safeguards`, the packages under systemd, and the ARM builds. No cost was timed alternately against the release.
