@@ -6,6 +6,8 @@
 
 | Entry | About |
 |---|---|
+| [the-fixes-to-heirs-and-to-history-at-relays](the-fixes-to-heirs-and-to-history-at-relays.md) | An independent test of the fixes for bugs 1600 to 1603 |
+| [checks-of-0-4-0](checks-of-0-4-0.md) | The checks of the first fixes for 0.4.0 |
 | [the-second-fixes-to-gauges-and-datums](the-second-fixes-to-gauges-and-datums.md) | The second fixes to gauges and datums, tested |
 | [the-fixes-to-dropped-seats-relays-and-tools](the-fixes-to-dropped-seats-relays-and-tools.md) | An independent test of the fixes to dropped seats, history from relays, and the operator's tools |
 | [second-fixes-to-datums-and-rosters](second-fixes-to-datums-and-rosters.md) | An independent test of the second fixes to lists with datums, receipts and rosters |

@@ -58,3 +58,4 @@
 | [1442](bug-1442-a-failed-source-makes-up-a-datum.md) | A source that fails can still make up a datum | See the entry |
 | [1601](bug-1601-no-history-from-a-relay-after-a-long-outage.md) | History did not come back from a relay after a long outage | See the entry |
 | [1603](bug-1603-successor-never-copies-from-the-only-relay.md) | A new relay never copied the reports of the one that it replaced | See the entry |
+| [1701](bug-1701-a-half-copied-file-passes-the-runbooks-check.md) | A half-copied file of reports passed the check before a relay's removal | See the entry |

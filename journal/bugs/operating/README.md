@@ -70,3 +70,5 @@
 | [1406](bug-1406-a-backup-lacks-the-historys-rosters.md) | A backup lacked the rosters beside the history | See the entry |
 | [1465](bug-1465-a-closing-after-the-package.md) | A closing after the new package passed the upgrade's guard | See the entry |
 | [1620](bug-1620-an-old-backup-after-a-start.md) | An old backup is trusted without rosters if the witness has started once | See the entry |
+| [1690](bug-1690-late-reports-that-were-away.md) | A receipt deleted late reports that were away while the relay read the log | See the entry |
+| [1710](bug-1710-fleet-counts-no-relay-for-a-reach-without-stages.md) | `fleet --check` failed for a reach without stages while one relay was dead | See the entry |
