@@ -262,22 +262,33 @@ fn check_roster(before: &Roster, after: &Roster, later: &[&Change]) -> Result<Op
 }
 
 /// Without a datum, a newcomer that has no table reports its own stage among calibrated levels.
-pub fn warn_of_raw_newcomers(before: &Roster, list: &List, after: &Roster) -> Vec<String> {
+pub fn warn_of_raw_newcomers(rosters: &Rosters, list: &List, after: &Roster) -> Vec<String> {
+    let before = rosters.newest();
+    // A dropped seat's table left the roster with it.
+    let had_a_table = |station| {
+        let last = rosters.since(0).iter().rfind(|it| it.station_seat(station).is_some());
+        rosters.is_dropped(station) && last.is_some_and(|it| it.annex.tables.contains_key(station))
+    };
     let swaps = list.steps.iter().filter_map(|it| it.change.swap());
     let raw = swaps.filter(|(outgoing, incoming)| {
-        before.annex.tables.contains_key(outgoing)
+        (before.annex.tables.contains_key(outgoing) || had_a_table(outgoing))
             && !after.annex.tables.contains_key(&incoming.key)
     });
     let added = list.steps.iter().filter_map(|it| it.change.resize()).flat_map(|it| &it.joining);
-    let added = added.filter(|(it, _)| {
-        !before.annex.tables.is_empty() && !after.annex.tables.contains_key(&it.key)
-    });
+    let swaps = list.steps.iter().filter_map(|it| it.change.swap());
+    let reseated = swaps.filter(|(it, _)| rosters.is_dropped(it) && !had_a_table(it));
+    let added = added
+        .map(|(it, _)| it)
+        .chain(reseated.map(|(_, it)| it))
+        .filter(|it| !before.annex.tables.is_empty() && !after.annex.tables.contains_key(&it.key));
     raw.map(|(_, it)| {
         format!("{} gets no table, though the station that it replaces has one", it.name)
     })
-    .chain(added.map(|(it, _)| {
-        format!("{} gets no table, though others of {} have one", it.name, after.reach)
-    }))
+    .chain(
+        added.map(|it| {
+            format!("{} gets no table, though others of {} have one", it.name, after.reach)
+        }),
+    )
     .collect()
 }
 

@@ -26,7 +26,7 @@ pub fn check(lists: &[(Register, List)], others: &[Register]) -> Result<Vec<Stri
         warnings.extend(warn_of_tolerance(Some(&register.newest()), &outcome));
         warnings.extend(calibrations::check(register.rosters(), list)?);
         warnings.extend(calibrations::warn_of_a_jump(register.rosters(), list, &outcome));
-        warnings.extend(calibrations::warn_of_raw_newcomers(&register.newest(), list, &outcome));
+        warnings.extend(calibrations::warn_of_raw_newcomers(register.rosters(), list, &outcome));
         warnings.extend(resizing::warn_of_the_period(&register.newest(), &outcome));
         check_holders(list, &outcome)?;
         // A new key ends the list at once, and with it the word to erase without anybody.
