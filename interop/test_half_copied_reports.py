@@ -1,21 +1,29 @@
 """Step 6 of replace-a-relay.md, while the new relay has only a part of the leaver's last file."""
 
 import re
+import shutil
+import subprocess
+import textwrap
 
 import pytest
 
 from support.joined import WITNESSES, commissioned
 from support.link import BAD_GATEWAY, Link
-from support.system import get_json, status_of, wait_for
-from test_changed_relays import are_gone, holds_within, past, report_files, tell_the_keys  # noqa: F401
+from support.system import ROOT, get_json, status_of, wait_for
+from test_changed_relays import are_gone, past, report_files, tell_the_keys  # noqa: F401
 
 FILE_EPOCHS = 720
 # One answer has the reports of 40 epochs.
 OVER_AN_ANSWER = 44
 
 
-class HalfCopiedError(Exception):
-    pass
+def step_6(basin) -> str:
+    """What the runbook's script prints. Its leaver is `relay2`, which is `relay1` here."""
+    text = (ROOT / "docs/runbooks/replace-a-relay.md").read_text()
+    script = textwrap.dedent(re.findall(r"```bash\n(.*?)```", text, re.DOTALL)[0])
+    for its, ours in [("relay2", "relay1"), ("relay3", "relay3")]:
+        script = script.replace(f"{its}.example.org:7000", basin.address(ours))
+    return subprocess.check_output(["bash", "-c", script], text=True)
 
 
 def fail_at(link: Link, epoch: int) -> None:
@@ -31,16 +39,9 @@ def fail_at(link: Link, epoch: int) -> None:
     link.RequestHandlerClass = Failing
 
 
-@pytest.mark.parametrize(
-    "link_fails",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, raises=HalfCopiedError, reason="bug 1701")
-        ),
-    ],
-)
-def test_known_issue_a_relay_may_go_only_once_its_successor_has_its_reports(
+@pytest.mark.skipif(not (shutil.which("curl") and shutil.which("jq")), reason="needs curl and jq")
+@pytest.mark.parametrize("link_fails", [False, True])
+def test_a_relay_may_go_only_once_its_successor_has_its_reports(
     tmp_path,
     past,  # noqa: F811
     link_fails: bool,
@@ -69,18 +70,19 @@ def test_known_issue_a_relay_may_go_only_once_its_successor_has_its_reports(
         basin.join("relay3")
         basin.wait_until_healthy("relay3")
 
-        def passes_step_6() -> bool:
+        def lists_every_file() -> bool:
             old, new = (
                 set(get_json(basin.url("/v1/reaches/r01/reports/held", it)))
                 for it in ("relay1", "relay3")
             )
-            return old <= new and status_of(basin.url("/healthz", "relay3")) == 200
+            return old <= new
 
-        if not holds_within(basin, 40, passes_step_6):
-            assert link_fails
-            return
-        if not holds_within(basin, 10, lambda: status_of(basin.url(path, "relay3")) == 200):
-            assert status_of(basin.url(path)) == 200
-            assert all(status_of(basin.url(path, it)) != 200 for it in WITNESSES)
-            if passes_step_6():
-                raise HalfCopiedError(f"only the leaver has the reports of epoch {epoch}")
+        wait_for("the last file's first reports", lists_every_file)
+        if link_fails:
+            wait_for("the link's failure", lambda: link.state == BAD_GATEWAY)
+            said = step_6(basin).splitlines()
+            assert said[-1] == "not copied"
+            assert any(it.startswith(f"{epoch} ") for it in said)
+        else:
+            wait_for("step 6", lambda: step_6(basin) == "copied\n")
+            assert status_of(basin.url(path, "relay3")) == 200

@@ -3,7 +3,6 @@
 import subprocess
 from pathlib import Path
 
-import pytest
 from basincheck.rig.basin import kill_and_wait
 
 from support.basin import small_basin
@@ -17,10 +16,6 @@ from test_dropped_seats import (
     sheet,
     shrink_until_enacted,
 )
-
-
-class NoWarningError(Exception):
-    pass
 
 
 def rebuild_without_four_tables(tmp_path: Path, shrinks: bool) -> None:
@@ -46,17 +41,12 @@ def rebuild_without_four_tables(tmp_path: Path, shrinks: bool) -> None:
             [BASIN, "swap", basin.directory, *options], capture_output=True, text=True, check=True
         )
         said = ended.stdout + ended.stderr
-        epoch = basin.next_outcome()["epoch"]
-        wait_for("a reading", lambda: basin.latest()["epoch"] > epoch)
-        print(said, basin.latest())
-        if not all(f"r01-s1{it} gets no table" in said for it in STATIONS[:4]):
-            raise NoWarningError(f"{basin.latest()['level_mm']} mm is signed after: {said}")
+        assert all(f"r01-s1{it} gets no table" in said for it in STATIONS[:4]), said
 
 
 def test_a_list_warns_of_heirs_without_tables(tmp_path: Path) -> None:
     rebuild_without_four_tables(tmp_path, shrinks=False)
 
 
-@pytest.mark.xfail(strict=True, raises=NoWarningError, reason="bug 1700")
-def test_known_issue_a_list_warns_of_dropped_seats_heirs_without_tables(tmp_path: Path) -> None:
+def test_a_list_warns_of_dropped_seats_heirs_without_tables(tmp_path: Path) -> None:
     rebuild_without_four_tables(tmp_path, shrinks=True)

@@ -6,6 +6,8 @@
 
 **Cause.** `reports/held` (`held` in `server/src/reports.rs`) lists each stretch of 720 epochs of which the relay has any report. `copy_listed` in `relay/src/report_gaps.rs` copies 40 epochs at a time, so a file is listed after the first of its 18 answers. By the code, a slow link is enough for a while, and so is one late report from a witness in that stretch.
 
-**Fix.** Open. Let a relay say of which peers it has finished a round of `copy_listed`, with the copies synced, and let step 6 wait for that. The test's `passes_step_6` must then follow the runbook.
+**Fix.** Step 6 gives a script that compares both relays' reports, by epoch and station. A relay's own word that it has finished copying would be cheaper, but needs a new answer in the API.
 
-**Test.** `test_known_issue_a_relay_may_go_only_once_its_successor_has_its_reports` in `interop/test_half_copied_reports.py`.
+**Test.** `test_a_relay_may_go_only_once_its_successor_has_its_reports` in `interop/test_half_copied_reports.py` runs the runbook's own script.
+
+**Cost.** The check downloads all reports from both relays, in 18 requests to each for each file. It also lists reports that a relay does not copy by design, and the operator must then keep the leaver's data.

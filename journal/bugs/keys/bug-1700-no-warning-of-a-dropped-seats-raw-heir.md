@@ -6,6 +6,6 @@
 
 **Cause.** `warn_of_raw_newcomers` in `authority/calibrations.rs` asks whether the leaver has a table in the present roster. The shrink has taken that table out. Its other rule, for added seats, looks only at `Resize`.
 
-**Fix.** Open. Count the newcomer of a `Reseat` among the added stations, and also ask the leaver's last roster, since the shrink may have dropped every table.
+**Fix.** The warning asks a dropped seat's last roster for its table. If it had none, its heir counts as an added station.
 
-**Test.** `test_known_issue_a_list_warns_of_dropped_seats_heirs_without_tables` in `interop/test_heirs_without_tables.py`.
+**Test.** `test_a_list_warns_of_dropped_seats_heirs_without_tables` in `interop/test_heirs_without_tables.py`.
