@@ -34,7 +34,7 @@ All ran beside builds and other tests.
 |---|---|
 | The scripts of the bugs that were known at `5bd9af3d` | 73 of 88 right. Thirteen are wrong, and are among the known issues: eight of overload and limits, two of updates, a lost port, a wild gauge's first scorecard, and a long outage. One needs the program of 0.2.0, and one, of a dark reach's cost, gave up before its verdict |
 | The scripts of earlier bugs, before the fixes of 1400 onwards | 121 of 150 right. Twenty of the others were stale or past mending at `5bd9af3d` too. Eight charter four witnesses, which is now refused, and are right with five. One has a gauge whose byte order cannot be proved, and is right with values that prove it |
-| `scripts/promises --seed 8101`, the five scenes of resizes and closings | P103 broke within the documents' conditions, which is bug 1710. P2 and P7 broke by their plain words, past the fault limits |
+| `scripts/promises --seed 8101`, the five scenes of resizes and closings | P103 broke within the documents' conditions, which is bug 1710, and held in that scene after the fix. P2 and P7 broke by their plain words, past the fault limits |
 | The upgrade from the real `5bd9af3d`, beside a closed reach | Passed |
 | Drawn lists of orders in the simulator | About 360 seeds, at 3 s each, and no liars |
 
