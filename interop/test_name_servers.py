@@ -1,6 +1,5 @@
 """Programs whose first name server is dead, so that every lookup takes 5 s."""
 
-import contextlib
 import ctypes
 import os
 import socket
@@ -30,14 +29,16 @@ LIBC = ctypes.CDLL(None)
 
 
 def answer_with_loopback(link: socket.socket) -> None:
-    with contextlib.suppress(OSError):
-        while True:
-            query, asker = link.recvfrom(512)
-            end = query.index(0, 12) + 5
-            is_for_ipv4 = query[end - 4 : end - 2] == b"\0\1"
-            head = query[:2] + b"\x81\x80\0\1\0" + bytes([is_for_ipv4]) + bytes(4)
-            record = b"\xc0\x0c\0\1\0\1\0\0\0\x3c\0\4\x7f\0\0\1" * is_for_ipv4
-            link.sendto(head + query[12:end] + record, asker)
+    """Until an empty datagram comes."""
+    while True:
+        query, asker = link.recvfrom(512)
+        if not query:
+            return
+        end = query.index(0, 12) + 5
+        is_for_ipv4 = query[end - 4 : end - 2] == b"\0\1"
+        head = query[:2] + b"\x81\x80\0\1\0" + bytes([is_for_ipv4]) + bytes(4)
+        record = b"\xc0\x0c\0\1\0\1\0\0\0\x3c\0\4\x7f\0\0\1" * is_for_ipv4
+        link.sendto(head + query[12:end] + record, asker)
 
 
 @pytest.fixture
@@ -56,8 +57,12 @@ def use_the_name_servers(tmp_path: Path) -> Iterator[Callable[[], None]]:
     ):
         dead.bind((DEAD, 53))
         live.bind((LIVE, 53))
-        threading.Thread(target=answer_with_loopback, args=[live], daemon=True).start()
+        server = threading.Thread(target=answer_with_loopback, args=[live], daemon=True)
+        server.start()
         yield enter
+        # A thread that still waited on the socket would keep its port from the next test.
+        dead.sendto(b"", (LIVE, 53))
+        server.join()
 
 
 def test_a_dead_name_server_hides_no_source_and_no_broker(

@@ -17,3 +17,4 @@
 | [682](bug-682-ordeal-mixed-expected-failure.md) | `ordeal-mixed` failed for a known issue, which could hide others | See the entry |
 | [686](bug-686-safeguards-could-not-all-run.md) | `scripts/safeguards` stopped before it took any safeguard out | See the entry |
 | [1580](bug-1580-a-test-counted-the-relays-regular-question.md) | A test counted the relay's regular question | See the entry |
+| [1711](bug-1711-a-mock-name-server-kept-its-port.md) | A mock name server kept its port from the next test | See the entry |
