@@ -57,6 +57,8 @@ OTHER_HALLMARKS = {
 }
 """The same for relays, and for witnesses."""
 
+FURTHER_ROUNDS = 4
+
 
 def hallmarks(stage: Stage, liar: str) -> list[str]:
     process = stage.process(liar)
@@ -92,6 +94,12 @@ def require_attacks(stage: Stage, liars: list[str]) -> None:
 
 def cannot_block(stage: Stage, epochs: int) -> None:
     stage.hold(epochs)
+    # A witness loses its turn to coordinate if its view is left out, so it may need further turns.
+    witnesses = stage.lying_witnesses()
+    for _ in range(FURTHER_ROUNDS):
+        if not any(untried(stage, [it], count_attacks(stage, [it])) for it in witnesses):
+            break
+        stage.hold(epochs)
     stage.expect_all_signed()
     for reach in stage.reaches:
         require_attacks(stage, stage.liars(reach))
