@@ -32,6 +32,7 @@ from .scene import Scene
 KEY_WAIT_S = 300
 """For one more key."""
 DEAD_WITNESS = "w1"
+SPIKE_EPOCHS = 3
 
 
 class Run:
@@ -42,6 +43,7 @@ class Run:
         self.reaches: dict[str, dict[str, Reach]] = {}
         """By the relay that serves them."""
         self.began_ms = self._at_ms = now_ms()
+        self._dead = frozenset[str]()
 
     def start(self) -> None:
         self.began_ms = now_ms()
@@ -78,10 +80,12 @@ class Run:
         self._wait(options.warm_up)
         calm = self._watch("calm", options.calm_epochs).used
         if options.power_cut:
-            self._log("kill", machine.kill_some_stations())
+            self._dead = frozenset(machine.kill_some_stations())
+            self._log("kill", sorted(self._dead))
             self._kill_a_witness()
             with machine.short(calm, options.busy):
-                self._watch("after the power cut", options.epochs, options.busy)
+                self._watch("just after the power cut", SPIKE_EPOCHS, options.busy)
+                self._watch("after that", options.epochs, options.busy)
         if options.dead_witness:
             self._kill_a_witness()
             calm = self._watch(f"{DEAD_WITNESS} dead", options.calm_epochs).used
@@ -121,7 +125,8 @@ class Run:
             names = {"BASIN": str(self._basin.directory), "SPAN": title}
             asking = subprocess.Popen(self._options.ask, shell=True, env=os.environ | names)
         self._wait(1)
-        span = Span(title, began_ms, epochs, (before, self.machine.used(not times)), times)
+        used = before, self.machine.used(not times)
+        span = Span(title, began_ms, epochs, used, times, self._dead)
         self.spans.append(span)
         costs = report.costs(span, self._options.group_size, self._options.period_ms)
         print(f"{title}, with what each epoch of a reach cost:\n{costs}", flush=True)
@@ -156,7 +161,7 @@ def conclude(
     if options.json:
         spans = {
             f"{number} {span.title}": {
-                name: {"kind": scene.kind(name), **report.figures(span, arrivals, reach)}
+                name: {"kind": scene.kind(name, span.dead)} | report.figures(span, arrivals, reach)
                 for name, reach in reaches.items()
             }
             for number, span in enumerate(run.spans, start=1)

@@ -19,7 +19,7 @@ from pathlib import Path
 from ..cluster import RELAY, STATION, WITNESS, Process
 from ..history import now_ms
 from ..rig import firewall
-from ..rig.basin import Basin, RigError
+from ..rig.basin import Basin, RigError, kill_and_wait
 from ..rig.usage import cpu_ms
 from . import quota
 
@@ -54,7 +54,7 @@ class Machine:
 
     def own(self, role: str) -> list[Process]:
         host, everyone = self._options.host, self._basin.cluster.with_role(role)
-        return [it for it in everyone if host in (None, str(it.http).rpartition(":")[0])]
+        return [it for it in everyone if host in (None, _host(it))]
 
     def running(self, role: str) -> dict[str, int]:
         return {it.name: pid for it in self.own(role) if (pid := self._basin.pid(it.name))}
@@ -91,11 +91,15 @@ class Machine:
                 raise RigError(f"a process of stations has ended: {log[-1000:]}")
 
     def kill_some_stations(self) -> list[str]:
-        """Those of the first process. They are dealt out in turn, so every reach loses as many."""
-        names = [it.name for it in self.own(STATION)[:: len(self._loads)]]
-        load = self._loads.pop(0)
-        load.kill()
-        load.wait()
+        """Those of the first process, or of the first of several machines. They are dealt out in
+        turn, so every reach loses as many."""
+        hosts, stations = self._options.station_hosts, self._basin.cluster.with_role(STATION)
+        if hosts:
+            names = [it.name for it in stations if _host(it) == hosts[0]]
+            parts = list(self._loads) if self._options.host == hosts[0] else []
+        else:
+            names, parts = [it.name for it in stations[:: len(self._loads)]], [0]
+        kill_and_wait([self._loads.pop(it).pid for it in parts])
         return names
 
     def signal_stations(self, number: signal.Signals) -> None:
@@ -125,12 +129,19 @@ class Machine:
         """Each witness gets what it used in calm, divided by `times`."""
         before, after = calm
         seconds = (after.at_ms - before.at_ms) / 1000 * (times or 1)
+        witnesses = self.running(WITNESS) if times else {}
+        cores = {
+            pid: (after.cpu_ms[name] - before.cpu_ms[name]) / 1000 / seconds
+            for name, pid in witnesses.items()
+        }
         with contextlib.ExitStack() as limits:
-            for number, (name, pid) in enumerate(self.running(WITNESS).items() if times else []):
+            if witnesses and self._options.short_of == "cpu":
+                limits.enter_context(self._crowded(cores))
+            for number, (name, pid) in enumerate(witnesses.items()):
                 witness = self._basin.cluster.processes[name]
-                if self._options.short_of == "cpu":
-                    cores = (after.cpu_ms[name] - before.cpu_ms[name]) / 1000 / seconds
-                    limits.enter_context(quota.limited([pid], cores, number * math.ceil(cores)))
+                if self._options.short_of == "quota":
+                    first_cpu = number * math.ceil(cores[pid])
+                    limits.enter_context(quota.limited([pid], cores[pid], first_cpu))
                 elif self._options.short_of == "link":
                     if name not in before.witnesses.keys() & after.witnesses.keys():
                         raise RigError(f"{name} was too busy in calm to give its metrics")
@@ -138,13 +149,36 @@ class Machine:
                     now, then = after.witnesses[name], before.witnesses[name]
                     rates = [math.ceil((now[it] - then[it]) / seconds) for it in names]
                     limits.enter_context(firewall.narrowed(witness, *rates))
-                else:
+                elif self._options.short_of == "disk":
                     written = after.written_bytes[name] - before.written_bytes[name]
                     if not written:
                         raise RigError("--short-of disk needs --keep on a real disk")
                     rate = math.ceil(written / seconds)
                     limits.enter_context(quota.writing_slowly(pid, self._basin.directory, rate))
             yield
+
+    @contextlib.contextmanager
+    def _crowded(self, cores: dict[int, float]) -> Iterator[None]:
+        """The witnesses take a third of the CPUs at most, unless they have their own. Witnesses
+        that must share a CPU get a little more than their part while the others rest."""
+        with contextlib.ExitStack() as limits:
+            if self._options.witness_cpus:
+                for pid, share in cores.items():
+                    own = sorted(os.sched_getaffinity(pid))[: math.floor(share) + 1]
+                    limits.enter_context(quota.crowded({pid: share}, own))
+            else:
+                cpus, pids = sorted(os.sched_getaffinity(0)), list(cores)
+                count = min(len(pids), max(1, len(cpus) // 3))
+                for number in range(count):
+                    shares = {pid: cores[pid] for pid in pids[number::count]}
+                    limits.enter_context(quota.crowded(shares, [cpus.pop()]))
+                others = [*self.running(RELAY).values(), *(it.pid for it in self._loads.values())]
+                limits.enter_context(quota.pinned(others, cpus))
+            yield
+
+
+def _host(process: Process) -> str:
+    return str(process.http).rpartition(":")[0]
 
 
 @contextlib.contextmanager

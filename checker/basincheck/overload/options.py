@@ -13,10 +13,16 @@ ON_SEVERAL_MACHINES = """Lay the basin out once with --lay-out --keep DIR and th
 hosts. Copy DIR to every machine, and run the same command on each, with --host in place of --lay-
 out. Their clocks keep them in step. Each prints its own costs, and a relay's machine judges that
 relay's reaches."""
+LIMITS = ("cpu", "quota", "link", "disk")
+ON_LIMITS = """A witness that is short of `cpu` shares a CPU with a busy loop, as on a crowded host,
+and has the threads of a machine of one core unless --witness-cpus gives it more. A `quota` is
+harsher: it freezes the witness for a part of every 20 ms, and leaves it a thread for each CPU."""
 
 
 def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser("scripts/bench-overload", description=DESCRIPTION)
+    parser = argparse.ArgumentParser(
+        "scripts/bench-overload", description=DESCRIPTION, epilog=ON_LIMITS
+    )
     add = parser.add_argument_group("the basin").add_argument
     add("--bin", type=Path, default=RELEASE_BINARIES, help="the directory of the programs")
     add("--reaches", type=int, default=32)
@@ -26,7 +32,7 @@ def parse_options() -> argparse.Namespace:
     add("--period-ms", type=int, default=Plan.period_ms)
     add("--processes", type=int, help="that the stations share [one for each of their CPUs]")
     add("--witness-cpus", type=int, help="each witness has so many to itself [all are shared]")
-    add("--witness-threads", type=int, help="each witness counts so many cores [its CPUs]")
+    add("--witness-threads", type=int, help="each witness counts so many cores [see below]")
     add("--keep", type=Path, metavar="DIR", help="keep the basin here, or use the one that is here")
 
     add = parser.add_argument_group("the traffic").add_argument
@@ -42,10 +48,10 @@ def parse_options() -> argparse.Namespace:
     add = parser.add_argument_group("the run, in this order").add_argument
     add("--warm-up", type=int, default=4, help="epochs after the last key [4]")
     add("--calm-epochs", type=int, default=4, help="in which the witnesses' need is measured [4]")
-    add("--power-cut", action="store_true", help="kill w1 and a process of stations, at --busy")
+    add("--power-cut", action="store_true", help="kill w1 and some stations, at --busy")
     add("--dead-witness", action="store_true", help="kill w1, and measure the need again")
     add("--times", type=float, nargs="*", default=[2], help="overloads: need over supply [2]")
-    add("--short-of", choices=("cpu", "link", "disk"), default="cpu", help="each takes root [cpu]")
+    add("--short-of", choices=LIMITS, default="cpu", help="see below; each takes root [cpu]")
     add("--epochs", type=int, default=12, help="of each overload [12]")
     add("--away-s", type=float, default=0, help="freeze every station for so long")
     add("--recovery-epochs", type=int, default=6, help="after each overload, and the return [6]")
@@ -76,8 +82,10 @@ def parse_options() -> argparse.Namespace:
         parser.error("--lay-out and --host need --keep")
     if options.host and options.short_of == "link":
         parser.error("--short-of link changes the firewall, so it runs on one machine's loopback")
-    if options.power_cut and (options.host or options.dead_witness):
-        parser.error("--power-cut goes with neither --host nor --dead-witness")
+    if options.power_cut and options.dead_witness:
+        parser.error("--power-cut kills a witness already, so leave out --dead-witness")
+    if options.short_of == "cpu" and (options.times or options.busy) and not options.witness_cpus:
+        options.witness_threads = options.witness_threads or 1
     groups = -(-options.reaches // options.group_size)
     given = bool(options.station_hosts), len(options.witness_hosts), len(options.relay_hosts)
     if any(given) and given != (True, groups * options.witnesses, groups):

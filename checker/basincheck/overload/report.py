@@ -23,6 +23,8 @@ class Span:
     used: tuple[Used, Used]
     times: float | None = None
     """The witnesses' need over their supply."""
+    dead: frozenset[str] = frozenset()
+    """Stations."""
 
 
 def costs(span: Span, group_size: int, period_ms: int) -> str:
@@ -70,9 +72,12 @@ def timeliness(span: Span, arrivals: Arrivals, reaches: list[Reach], scene: Scen
             mean(it) * span.times / len(reaches) for it in (counts, counts[len(counts) // 2 :])
         )
         lines.append(f"  that is {whole:.0%} of the capacity, and {late:.0%} in the second half")
-    kinds = sorted({scene.kind(it.reach) for it in reaches})
-    for kind in kinds if len(kinds) > 1 else []:
-        alike = [it for it in reaches if scene.kind(it.reach) == kind]
+    owed = [it for it in reaches if scene.is_owed(it.reach, span.dead)]
+    if 0 < len(owed) < len(reaches):
+        lines.append(f"  owed: {arrivals.describe(owed, span.began_ms, span.epochs)}")
+    kinds = {it.reach: scene.kind(it.reach, span.dead) for it in reaches}
+    for kind in sorted(set(kinds.values())) if len(set(kinds.values())) > 1 else []:
+        alike = [it for it in reaches if kinds[it.reach] == kind]
         lines.append(f"  {kind}: {arrivals.describe(alike, span.began_ms, span.epochs)}")
     for title, is_served in (("mostly on time", True), ("mostly not", False)):
         picked = [it for it in each if (2 * it["epochs"].count("#") > span.epochs) == is_served]

@@ -35,8 +35,14 @@ class Scene:
         }
         self.plan = replace(plan, liars=liars)
 
-    def kind(self, reach: str) -> str:
-        return ("in flood, " if reach in self.flooded else "") + self.lying.get(reach, "honest")
+    def kind(self, reach: str, dead: frozenset[str]) -> str:
+        kind = ("in flood, " if reach in self.flooded else "") + self.lying.get(reach, "honest")
+        return kind if self.is_owed(reach, dead) else f"{kind}, with too few honest stations"
+
+    def is_owed(self, reach: str, dead: frozenset[str]) -> bool:
+        """Whether its dead stations and its liars are together within the fault limit."""
+        faulty = sum(it in dead or it in self.plan.liars for it in self.plan.station_names(reach))
+        return faulty <= Quorum(self.plan.stations).max_faulty
 
     def lay_out(self, basin: Path) -> None:
         """A basin that is there already keeps its keys and history, and its rivers begin anew."""
