@@ -91,12 +91,12 @@ class Machine:
                 raise RigError(f"a process of stations has ended: {log[-1000:]}")
 
     def kill_some_stations(self) -> list[str]:
-        """Those of the first process, or of the first of several machines. They are dealt out in
+        """Those of the first process, or of every tenth of several machines. They are dealt out in
         turn, so every reach loses as many."""
         hosts, stations = self._options.station_hosts, self._basin.cluster.with_role(STATION)
         if hosts:
-            names = [it.name for it in stations if _host(it) == hosts[0]]
-            parts = list(self._loads) if self._options.host == hosts[0] else []
+            names = [it.name for it in stations if _host(it) in hosts[::10]]
+            parts = list(self._loads) if self._options.host in hosts[::10] else []
         else:
             names, parts = [it.name for it in stations[:: len(self._loads)]], [0]
         kill_and_wait([self._loads.pop(it).pid for it in parts])
