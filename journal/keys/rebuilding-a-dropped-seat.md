@@ -28,4 +28,4 @@ With seats that come back, no state gives liars the key, and none loses it. The 
 
 ## What is left
 
-If the old stations and the newcomers of one resize number over 64, not every dropped seat fits back in, and the key can still be lost (`known_issue_a_dropped_seat_is_rebuilt_in_a_full_reach`). A cure to try is to let the heir take the seat of a newcomer that holds no share yet. The scenes that lose stations during a resize have no second plan and no power cut.
+If the old stations and the newcomers of one resize number over 64, not every dropped seat fits back in, so the desk refuses such a resize ([bug 1829](../bugs/keys/bug-1829-a-dropped-seat-did-not-fit.md)). The scenes that lose stations during a resize have no second plan and no power cut.

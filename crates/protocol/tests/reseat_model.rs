@@ -15,6 +15,8 @@ enum Cure {
     LeaveToAStayer,
     /// A dropped seat comes back with its heir.
     Reseat,
+    /// Likewise, but newcomers have left room for all but one of them.
+    ReseatInAFullReach,
 }
 
 /// A seat of the old roster.
@@ -57,7 +59,9 @@ fn successors(seats: &[Seat], cure: Cure) -> Vec<Vec<Seat>> {
             all.push(with(at, Seat { is_lying: true, ..seat }));
         } else if seat.since_size.is_some() {
             all.push(with(at, Seat { is_lost: false, ..seat }));
-        } else if cure == Cure::Reseat {
+        } else if cure == Cure::Reseat
+            || cure == Cure::ReseatInAFullReach && size(seats) + 1 < seats.len()
+        {
             all.push(with(at, Seat { is_lost: false, since_size: Some(size(seats) + 1), ..seat }));
         } else if cure == Cure::LeaveToAStayer && !seat.is_lying {
             for stayer in (0..seats.len()).filter(|it| seats[*it].since_size.is_some()) {
@@ -121,4 +125,9 @@ fn a_second_share_for_a_station_that_stays_would_give_liars_the_key() {
 #[test]
 fn the_limit_on_liars_binds_at_each_size_on_the_way() {
     assert!(outcomes(Cure::Reseat, false).0);
+}
+
+#[test]
+fn a_resize_must_leave_room_for_every_dropped_seat() {
+    assert!(outcomes(Cure::ReseatInAFullReach, true).1);
 }

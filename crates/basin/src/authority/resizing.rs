@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use basin_cluster::Timing;
 use basin_protocol::orders::{Conditions, List, Step};
 use basin_protocol::roster::{Change, Gauge, Resize};
-use basin_reading::{Member, NodeKey, Quorum, Roster, Voucher};
+use basin_reading::{MAX_STATIONS, Member, NodeKey, Quorum, Roster, Voucher};
 
 use super::calibrations;
 use super::register::Register;
@@ -77,6 +77,15 @@ impl Rows {
             before.stations(),
             after.stations(),
             thresholds(before, after)
+        );
+        // Leavers that are destroyed before the new sharing take their shares along, unless their seats come back (K9).
+        let seats = before.stations() + resize.joining.len();
+        ensure!(
+            seats <= MAX_STATIONS || after.stations() > MAX_STATIONS,
+            "the old stations of {} and its newcomers number {seats}, and a roster has {MAX_STATIONS} seats. If \
+             the dropped stations were lost before the new sharing, they could not all be rebuilt, and the key \
+             would be lost. Swap stations instead, or drop and add them in separate lists",
+            roster.reach
         );
         let conditions = Conditions { excused: self.guarded, ..Conditions::default() };
         Ok(Some((first.line, Step { change: Change::Resize(resize.into()), conditions })))

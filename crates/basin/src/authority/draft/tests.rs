@@ -431,16 +431,25 @@ fn a_seat_that_no_sharing_has_yet_is_rebuilt_without_a_share() {
 
 /// One of five stays, and the old sharing takes three shares.
 #[test]
-#[should_panic(expected = "65 stations")]
-fn known_issue_a_dropped_seat_is_rebuilt_in_a_full_reach() {
-    let leaving = (1..=4).map(|it| member(it).key).collect();
-    let joining = (100..163).map(|it| (member(it), Default::default())).collect();
-    let resize = basin_protocol::roster::Resize { leaving, joining, stations: 64 };
-    let register = Register::from(amended(Change::Resize(resize.into())));
+fn a_resize_is_planned_only_if_every_dropped_seat_could_be_rebuilt() {
+    let resized = |newcomers: u8| {
+        let drops = (1..=4).map(|it| Action::DropStation(format!("s{it}")));
+        let adds = (100..100 + newcomers).map(|it| Action::AddStation(Newcomer::Entry(member(it))));
+        plan_in(&register(), &idle(), &Vec::from_iter(drops.chain(adds)))
+    };
+    let refusal = resized(60).err().unwrap().to_string();
+    assert!(refusal.contains("number 65") && refusal.contains("key would be lost"), "{refusal}");
+
+    let resize = resized(59).unwrap().list.steps.remove(0).change;
+    let register = Register::from(amended(resize));
     let mut standing = idle();
     standing.state.sharings.push(sharing(1, 0));
     standing.state.rebuildable_from = Some(0);
-    let row =
-        Request { reach: Some(register.reach()), is_a_rebuild: true, ..swap("s1", "s6").into() };
-    draft(&register, &standing, &[row], 1000).unwrap();
+    let rows = (1..=4).map(|it| Request {
+        reach: Some(register.reach()),
+        is_a_rebuild: true,
+        ..swap(&format!("s{it}"), &format!("s{}", it + 5)).into()
+    });
+    let list = draft(&register, &standing, &Vec::from_iter(rows), 1000).unwrap().list;
+    assert_eq!(list.preview(register.rosters()).unwrap().stations.len(), 64);
 }
