@@ -1,7 +1,11 @@
 //! Nobody lies. Two witnesses cannot read a reading that they have signed, and its other holders are off (C5).
 
+use std::collections::BTreeSet;
+
 use basin_adversary::sim::{Disk, NodeId, Plan, Role, World};
+use basin_protocol::consensus::Span;
 use basin_protocol::restart::mark;
+use basin_protocol::wire::Message;
 use basin_reading::Epoch;
 
 use super::assert_none_is_denied;
@@ -83,4 +87,22 @@ fn c5_damage_at_one_witness_beside_a_dead_one_is_mended_and_costs_no_reading() {
     world.damage_outcome(damaged, epoch);
     assert!(world.run_epochs(6).all(|it| world.level_mm(it).is_some()));
     assert_eq!(world.node(damaged).outcome(epoch).unwrap().level_mm(), world.level_mm(epoch));
+}
+
+#[test]
+fn c5_a_station_that_finds_a_reading_damaged_no_longer_says_that_it_remembers_that_epoch() {
+    let mut world = World::signing(Plan::of(5, 5));
+    let (asker, epoch) = (world.ids(Role::Witness)[0], world.run_epochs(6).start + 3);
+    world.damage_outcome(0, epoch);
+    world.run_epochs(1);
+    world.restart(0);
+    let answers = world.tap(move |letter, message| match message {
+        Message::Welcome(it) if letter.from < 2 && letter.to == asker => {
+            Some((letter.from, it.forgotten.has_any_of(Span::one(epoch))))
+        }
+        _ => None,
+    });
+    world.restart(asker);
+    assert!(world.run_epochs(6).skip(3).all(|it| world.level_mm(it).is_some()));
+    assert_eq!(BTreeSet::from_iter(answers.take()), [(0, true), (1, false)].into());
 }

@@ -40,7 +40,10 @@ fn oldest_that(
 impl Node {
     /// Before each event: a read may have found damage, and a slow clock may have been set.
     pub(super) fn note_losses(&mut self, turn: &Turn) {
-        let Some(witness) = &self.witness else { return };
+        let Some(witness) = &self.witness else {
+            let (recovery, at) = self.known.recovering(turn.now, turn.ledger);
+            return recovery.on_a_stations_damage(at);
+        };
         let horizon = turn.view(&self.known).last_epoch_to_hear_of();
         let (recovery, at) = self.known.recovering(turn.now, turn.ledger);
         if recovery.on_damage(at, witness.locks()) || recovery.greeting.take_up(horizon) {

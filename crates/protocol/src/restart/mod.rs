@@ -179,15 +179,28 @@ impl Recovery {
     /// An outcome takes the place of a lock, and of what the greeting told. So a witness that cannot read
     /// an unpaged outcome goes on as after a start. Returns whether it does.
     pub fn on_damage(&mut self, at: Situation, held: HeldLocks) -> bool {
-        let damage = at.ledger.damage();
-        let is_new = std::mem::replace(&mut self.damage, damage) != damage;
-        let is_a_loss = is_new && at.log.state().first_unpaged().unwrap_or(0) < damage.before;
+        let is_a_loss = self.takes_note_of_a_loss(at);
         if is_a_loss {
             self.lacking = self.mark.epochs.clone();
             self.hold(held);
             self.greeting.begin_again(at.up_ms());
         }
         is_a_loss
+    }
+
+    /// A station may have signed the reading that it cannot read, so it no longer says that it remembers.
+    pub fn on_a_stations_damage(&mut self, at: Situation) {
+        if self.takes_note_of_a_loss(at) {
+            self.mark.forgotten_before = self.mark.forgotten_before.max(self.damage.before);
+            self.is_unsaved = true;
+        }
+    }
+
+    /// Whether the archive has found new damage among the unpaged outcomes.
+    fn takes_note_of_a_loss(&mut self, at: Situation) -> bool {
+        let damage = at.ledger.damage();
+        let is_new = std::mem::replace(&mut self.damage, damage) != damage;
+        is_new && at.log.state().first_unpaged().unwrap_or(0) < damage.before
     }
 
     /// The keeper's word that this roster is the newest, that no recovery is under way, and that the
