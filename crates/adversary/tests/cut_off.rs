@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 
-use basin_adversary::sim::{Loss, NodeId, Plan, World};
+use basin_adversary::sim::{Loss, NodeId, Plan, Role, World};
 use basin_protocol::Action;
 use basin_protocol::agreement::Report;
 use basin_protocol::wire::{LateReports, Message, ToWitness};
@@ -14,6 +14,7 @@ use basin_reading::Epoch;
 
 const STATION: NodeId = 0;
 const MINUTE_EPOCHS: u64 = 12;
+const DAY_MS: u64 = 86_400_000;
 
 /// The levels that the station has signed, whether or not they arrived, and those that it sent late.
 #[derive(Default)]
@@ -419,4 +420,127 @@ fn liars_that_send_all_they_may_crowd_out_no_record_and_no_reading() {
     let count = |id: NodeId| stored.borrow()[&world.node(id).identity.key()];
     assert!((4..7).all(|liar| count(liar) <= 11 * per_message));
     assert!(count(STATION) >= 60 && count(STATION) == signed.borrow().late.len());
+}
+
+/// The epoch under which each witness has stored the station's level of 7,000 mm.
+fn watch_the_crest(world: &mut World) -> Rc<RefCell<BTreeMap<NodeId, Epoch>>> {
+    let stored = Rc::new(RefCell::new(BTreeMap::new()));
+    for id in world.founding_witnesses() {
+        let sink = stored.clone();
+        world.crash_before(id, move |action| {
+            if let Action::LateReports(reports) = action {
+                let crests = reports.iter().filter(|(_, report)| report.level_mm == 7000);
+                sink.borrow_mut().extend(crests.map(|(epoch, _)| (id, *epoch)));
+            }
+            false
+        });
+    }
+    stored
+}
+
+/// Returns the epoch of the crest, which comes after more levels than fit one message.
+fn flood(world: &mut World) -> Epoch {
+    world.run_epochs(20 * MINUTE_EPOCHS);
+    world.set_gauge(STATION, |_| Some(7000));
+    let crest = world.run_epochs(1).start;
+    world.set_gauge(STATION, |_| Some(1000));
+    world.run_epochs(MINUTE_EPOCHS);
+    crest
+}
+
+#[test]
+fn a_station_that_was_swapped_out_in_an_outage_gives_its_record_before_it_leaves() {
+    for is_retired in [false, true] {
+        let mut world = World::signing(Plan::of(6, 5));
+        let (_signed, stored) = (watch(&mut world), watch_the_crest(&mut world));
+        cut_off(&mut world);
+        flood(&mut world);
+        let heir = world.add_node(Role::Station);
+        assert!(world.swap(STATION, heir, 120_000).is_some());
+        assert!(!is_retired || world.retire_without(&[STATION], 120_000));
+        world.run_epochs(2 * MINUTE_EPOCHS);
+        reconnect(&mut world);
+        world.run_epochs(40);
+        assert!(stored.borrow().len() >= 3, "the crest is lost, if retired: {is_retired}");
+        assert!(!world.node(STATION).is_up(), "it keeps its identity");
+    }
+}
+
+#[test]
+fn a_leaver_whose_record_nobody_takes_erases_its_share_at_once_and_its_identity_after_a_day() {
+    let mut world = World::signing(Plan::of(6, 5));
+    cut_off(&mut world);
+    world.run_epochs(2 * MINUTE_EPOCHS);
+    let heir = world.add_node(Role::Station);
+    assert!(world.swap(STATION, heir, 120_000).is_some());
+    assert!(world.retire_without(&[STATION], 120_000));
+    world.lose(|_, message| matches!(message, Message::LateReports(_)));
+    reconnect(&mut world);
+    world.run_epochs(20);
+    assert!(world.node(STATION).is_up() && !world.holds_share(STATION));
+    (1..world.nodes().len()).for_each(|id| world.crash(id));
+    assert!(world.run_until(DAY_MS, |it| !it.node(STATION).is_up()));
+}
+
+#[test]
+fn a_crest_without_a_reading_is_taken_months_later_and_one_beside_a_reading_is_not() {
+    let mut world = World::new(Plan { period_ms: 600_000, ..Plan::of(3, 5) });
+    world.run_epochs(6);
+    let witnesses = world.founding_witnesses();
+    world.partition(&[0, 1, 2], &witnesses);
+    world.set_gauge(STATION, |_| Some(1000));
+    let dark = world.run_epochs(6).end + 1;
+    let signed = dark + 12;
+    world
+        .set_gauge(STATION, move |it| Some(if [dark, signed].contains(&it) { 7000 } else { 1000 }));
+    world.run_epochs(6);
+    world.mend(&[1, 2], &witnesses);
+    world.run_epochs(12);
+    assert!(world.level_mm(dark).is_none() && world.level_mm(signed).is_some());
+    (0..world.nodes().len()).for_each(|id| world.crash(id));
+    world.run_for_ms(61 * DAY_MS);
+    (0..world.nodes().len()).for_each(|id| world.start(id));
+    world.run_epochs(6);
+    assert!(world.level_mm(world.epoch() - 1).is_some());
+    let stored = watch_the_crest(&mut world);
+    reconnect(&mut world);
+    world.run_epochs(20);
+    assert_eq!(Vec::from_iter(stored.borrow().values().copied()), [dark; 5]);
+}
+
+/// Without a battery, its clock goes on from where the power failed.
+#[test]
+fn levels_that_a_slow_clock_has_dated_in_an_outage_get_their_true_dates() {
+    for (off_ms, others_are_up) in [(30_000, true), (3_600_000, true), (3_600_000, false)] {
+        let mut world = World::signing(Plan::of(6, 5));
+        let (_signed, stored) = (watch(&mut world), watch_the_crest(&mut world));
+        cut_off(&mut world);
+        (0..6).filter(|id| *id == STATION || !others_are_up).for_each(|id| world.crash(id));
+        world.run_for_ms(off_ms);
+        world.set_clock(STATION, -(off_ms as i64));
+        world.start(STATION);
+        let crest = flood(&mut world);
+        reconnect(&mut world);
+        world.set_clock(STATION, 0);
+        world.run_epochs(30);
+        let dates = Vec::from_iter(stored.borrow().values().copied());
+        assert!(dates.len() >= 3 && dates.iter().all(|it| *it == crest), "{dates:?} for {crest}");
+    }
+}
+
+/// The disk is from the end of the outage, and is put back before the crest has been sent.
+#[test]
+#[should_panic(expected = "the crest is lost")]
+fn known_issue_a_station_that_is_put_back_sends_the_rest_of_its_record() {
+    let mut world = World::signing(Plan::of(6, 5));
+    let (signed, stored) = (watch(&mut world), watch_the_crest(&mut world));
+    cut_off(&mut world);
+    flood(&mut world);
+    let old = world.node(STATION).disk.clone();
+    reconnect(&mut world);
+    assert!(world.run_until(60_000, |_| !signed.borrow().late.is_empty()));
+    assert!(stored.borrow().is_empty());
+    world.restart_after(STATION, Loss::PutBack, old);
+    world.run_epochs(30);
+    assert!(stored.borrow().len() >= 3, "the crest is lost");
 }

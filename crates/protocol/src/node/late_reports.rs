@@ -16,7 +16,8 @@ use crate::offence::{Offence, require};
 use crate::statement::Statement;
 use crate::wire::{LateReports, Message};
 
-/// Older reports are answered and dropped, which bounds what liars can make a witness store.
+/// Older reports are answered and dropped, unless their epoch has no reading. So are those of a station
+/// that left so long ago. That bounds what liars, and thieves of old keys, can make a witness store.
 const MAX_AGE_MS: u64 = 60 * 86_400_000;
 
 /// What a witness has had from each station since it started.
@@ -61,11 +62,16 @@ impl Node {
         // Its own clock may be far ahead, so the age counts from an epoch that is known to have come.
         let newest = turn.ledger.newest(0..=open).unwrap_or(0);
         let oldest = newest.saturating_sub(MAX_AGE_MS / rosters.schedule().period_ms);
-        let first = oldest.max(founding.first_epoch).max(sender.newest_taken + 1);
+        let first = founding.first_epoch.max(sender.newest_taken + 1);
+        let was_lately_seated = rosters
+            .last_listing(&from)
+            .is_some_and(|(it, _)| rosters.at(oldest).generation <= it.generation);
+        let is_needed = |epoch| oldest <= epoch || turn.ledger.signed_mm(epoch).is_none();
         let mut news = Vec::new();
         for &(epoch, report @ Report { level_mm, signature, .. }) in &late.reports {
             let roster = rosters.at(epoch);
-            if first <= epoch && roster.station_seat(&from).is_some() {
+            let is_its_own = was_lately_seated && roster.station_seat(&from).is_some();
+            if first <= epoch && is_its_own && is_needed(epoch) {
                 report.measured(epoch).check(roster.charter_scope, &from, &signature)?;
                 news.push((epoch, SignedReport { station: from, level_mm, signature }));
             }
@@ -76,9 +82,8 @@ impl Node {
     }
 
     pub(super) fn answer_late_reports(&mut self, turn: &mut Turn) {
-        // A witness at rest has no peers, and hears only its last roster's members (O16).
-        let is_at_rest = self.winding.is_at_rest;
-        self.late_senders.retain(|station, _| is_at_rest || self.known.peers.contains_key(station));
+        // Neither a leaver nor any station of a closed reach is a peer (O16).
+        self.late_senders.retain(|station, _| self.known.rosters.last_listing(station).is_some());
         for (station, sender) in &mut self.late_senders {
             let is_saved = |_: &mut Epoch| turn.ledger.has_saved_late_reports(station);
             if let Some(last) = sender.unanswered.take_if(is_saved) {

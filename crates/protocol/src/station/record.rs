@@ -7,7 +7,7 @@
 //! report leaves, and a live report takes the place of an unsigned entry. A report on another scale than its
 //! epoch's counts nowhere, so an entry is signed again if a calibration turns out to have begun before it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use basin_reading::{Epoch, NodeKey, Scale, Schedule};
 use serde::{Deserialize, Serialize};
@@ -21,8 +21,10 @@ use crate::wire::{LateReports, Message};
 
 /// A live report waits for every value whose label begins with `reported-` (D1).
 const PREFIX: &str = "reported-hour-";
-/// Thirty days, and time to send them. They take 1.6 MB. Hours are counted, so no clock can erase one.
-const KEPT_HOURS: usize = 45 * 24;
+/// Relays keep a flood's reports for a year. These take 14 MB. Hours are counted, so no clock can erase one.
+const KEPT_HOURS: usize = 400 * 24;
+/// The boot clock is off by at most one part in so many.
+const DRIFT_PARTS: u64 = 5000;
 /// Reports that too few witnesses have saved are sent again after so many epochs.
 const RESEND_EPOCHS: u64 = 6;
 
@@ -56,6 +58,10 @@ pub struct Record {
     hours: BTreeMap<Epoch, Vec<Entry>>,
     /// The newest sample, until it is known whether its epoch has a reading.
     pending: Option<Entry>,
+    pending_since_ms: u64,
+    /// When it took each entry of this run, by the boot clock, until others first bear its clock out.
+    undated: BTreeMap<Epoch, u64>,
+    is_dated: bool,
     sent: Option<Sent>,
     /// The minute of the newest entry that the witnesses have saved, and its highest such level. Without this,
     /// a station in touch with a reach that cannot sign would send each epoch's level as a minute's first.
@@ -72,10 +78,14 @@ impl Record {
     }
 
     pub fn has_any_before(&self, end: Epoch) -> bool {
-        self.hours.values().flatten().next().is_some_and(|it| it.epoch < end)
+        self.oldest().is_some_and(|it| it < end)
     }
 
-    /// Drops the entries of epochs that a closed reach never has (O16).
+    pub fn oldest(&self) -> Option<Epoch> {
+        self.hours.values().flatten().next().map(|it| it.epoch)
+    }
+
+    /// Drops the entries from the reach's closing on (O16), or from the end of the station's seat.
     pub fn end_before(&mut self, end: Epoch) -> Vec<Action> {
         let hours = Vec::from_iter(self.hours.keys().copied());
         hours.into_iter().filter_map(|hour| self.retain(hour, |it| it.epoch < end)).collect()
@@ -91,8 +101,9 @@ impl Record {
     pub fn note(&mut self, view: View, entry: Entry) -> Vec<Action> {
         let hour = hour_of(view.known.rosters.schedule(), entry.epoch);
         let stays = |it: &Entry| it.epoch != entry.epoch || !entry.is_signed();
-        let mut saves = Vec::from_iter(self.retain(hour, stays));
-        self.pending = Some(entry);
+        let mut saves = if entry.is_signed() { self.date(view) } else { Vec::new() };
+        saves.extend(self.retain(hour, stays));
+        (self.pending, self.pending_since_ms) = (Some(entry), view.now.monotonic_ms);
         if !entry.is_signed() && view.ledger.outcome(entry.epoch.saturating_sub(1)).is_none() {
             saves.extend(self.keep_unless_signed(view));
         }
@@ -101,32 +112,63 @@ impl Record {
 
     /// Due as each epoch begins. Without a reading, the station cannot know that its report has arrived.
     pub fn keep_unless_signed(&mut self, view: View) -> Vec<Action> {
-        let schedule = view.known.rosters.schedule();
-        // A clock that was ahead may have left later entries. Only a signed one shows that its epoch has come.
-        let is_needed = |it: &Entry| {
-            let mut later = self.hours.range(hour_of(schedule, it.epoch)..).flat_map(|(_, it)| it);
-            view.ledger.signed_mm(it.epoch).is_none()
-                && !later.any(|held| held.is_signed() && held.epoch >= it.epoch)
-        };
+        let is_needed = |it: &Entry| view.ledger.signed_mm(it.epoch).is_none();
         let Some(entry) = self.pending.take().filter(is_needed) else { return Vec::new() };
-        let minute = |it: &Entry| LateReports::minute_of(schedule, it.epoch);
-        if self.delivered.is_some_and(|(at, mm)| at == minute(&entry) && mm >= entry.stage_mm) {
-            return Vec::new();
+        let Some(hour) = self.keep(view.known.rosters.schedule(), entry) else { return Vec::new() };
+        if !self.is_dated {
+            self.undated.insert(entry.epoch, self.pending_since_ms);
         }
+        let oldest = self.hours.keys().next().copied().filter(|_| self.hours.len() > KEPT_HOURS);
+        let erasure = oldest.and_then(|it| self.retain(it, |_| false));
+        [self.save(hour)].into_iter().chain(erasure).collect()
+    }
+
+    /// Others have borne its clock out, so the boot clock shows when each entry since the start was taken.
+    /// That is done only once: a machine that is paused later may stop its boot clock, and not lose its dates.
+    fn date(&mut self, view: View) -> Vec<Action> {
+        let (schedule, now) = (view.known.rosters.schedule(), view.now);
+        let (mut moved, mut changed) = (Vec::new(), BTreeSet::new());
+        self.is_dated = true;
+        for (epoch, taken_ms) in std::mem::take(&mut self.undated) {
+            let (true_ms, hour) = (now.unix_ms_at(taken_ms), hour_of(schedule, epoch));
+            let drift_ms = now.monotonic_ms.saturating_sub(taken_ms) / DRIFT_PARTS;
+            if schedule.deadline_ms(epoch) + schedule.period_ms + drift_ms < true_ms
+                && let Some(entries) = self.hours.get_mut(&hour)
+                && let Some(at) = entries.iter().position(|it| it.epoch == epoch && !it.is_signed())
+            {
+                // The open epoch may be about to get a live report.
+                let epoch = schedule.epoch_at(true_ms).min(view.epoch() - 1);
+                moved.push(Entry { epoch, ..entries.remove(at) });
+                changed.insert(hour);
+            }
+        }
+        changed.extend(moved.into_iter().filter_map(|it| self.keep(schedule, it)));
+        changed.into_iter().map(|hour| self.save(hour)).collect()
+    }
+
+    /// Takes the entry if it is its minute's first or highest. Returns the hour that has changed.
+    fn keep(&mut self, schedule: Schedule, entry: Entry) -> Option<u64> {
         let hour = hour_of(schedule, entry.epoch);
+        let minute = |it: &Entry| LateReports::minute_of(schedule, it.epoch);
+        // A clock that was ahead may have left later entries. Only a signed one shows that its epoch has come.
+        let mut later = self.hours.range(hour..).flat_map(|(_, it)| it);
+        if later.any(|held| held.is_signed() && held.epoch >= entry.epoch)
+            || self.delivered.is_some_and(|(at, mm)| at == minute(&entry) && mm >= entry.stage_mm)
+        {
+            return None;
+        }
         let entries = self.hours.entry(hour).or_default();
         let same_minute = Vec::from_iter(entries.iter().filter(|it| minute(it) == minute(&entry)));
         let highest = same_minute.iter().max_by_key(|it| it.stage_mm).map(|it| **it);
         if highest.is_some_and(|it| it.stage_mm >= entry.stage_mm) {
-            return Vec::new();
+            return None;
         }
         let is_full = same_minute.len() >= LateReports::MAX_PER_MINUTE
             && same_minute.iter().all(|it| it.epoch != entry.epoch);
         entries.retain(|it| it.epoch != entry.epoch && !(is_full && Some(*it) == highest));
         entries.insert(entries.partition_point(|it| it.epoch < entry.epoch), entry);
-        let oldest = self.hours.keys().next().copied().filter(|_| self.hours.len() > KEPT_HOURS);
-        let erasure = oldest.and_then(|it| self.retain(it, |_| false));
-        [self.save(hour)].into_iter().chain(erasure).collect()
+        highest.filter(|_| is_full).and_then(|it| self.undated.remove(&it.epoch));
+        Some(hour)
     }
 
     /// Due once an epoch while the station is in touch. It may have reported the epochs up to `doubted`
@@ -153,13 +195,14 @@ impl Record {
         if self.sent.as_ref().is_some_and(|it| open.abs_diff(it.sent_in) < RESEND_EPOCHS) {
             return Vec::new();
         }
+        let mut saves = self.date(view);
         // An entry from the future was dated by a clock that has been set right since.
         let stays = |it: &Entry| {
             saved < it.epoch && it.epoch <= open && (it.is_signed() || doubted < it.epoch)
         };
         let changed = self.hours.iter().filter(|(_, entries)| !entries.iter().all(stays));
         let changed = Vec::from_iter(changed.map(|(hour, _)| *hour));
-        let mut saves = Vec::from_iter(changed.into_iter().filter_map(|it| self.retain(it, stays)));
+        saves.extend(changed.into_iter().filter_map(|it| self.retain(it, stays)));
         let (save, reports) = self.sign_the_oldest(view, identity);
         saves.extend(save);
         let send = reports.last().map(|(last, _)| *last).map(|last| {

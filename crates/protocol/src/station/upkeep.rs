@@ -46,10 +46,11 @@ impl Station {
         let wipes = self.wipes.due(now_ms, rosters.newest().delta_ms());
         effects.extend(wipes.into_iter().map(Effect::Act));
         if !self.is_released && self.holder.is_released(now_ms, rosters, log) {
-            effects.extend(self.release().into_iter().map(Effect::Act));
+            effects.extend(self.leave(view));
         }
 
         if self.is_released
+            || self.leaving.is_some()
             || !view.known.recovery.greeting.has_heard_witnesses(rosters.in_force(now_ms))
         {
             return effects;
