@@ -23,7 +23,8 @@ use serde::{Deserialize, Serialize};
 pub use self::challenge::ChallengeJson;
 pub use self::datum::DatumName;
 pub use self::handover::{
-    Copied, EDITION_HEADER, LateCursor, LateReportsJson, NoticeJson, NoticesJson, ReceiptJson,
+    Copied, EDITION_HEADER, LateCursor, LateReportsJson, NoticeJson, NoticesJson, RELAYS_HEADER,
+    ReceiptJson,
 };
 pub use self::reports::{
     BadReport, MAX_REPORT_EPOCHS_PER_ANSWER, ReportEventJson, ReportJson, ReportedJson,

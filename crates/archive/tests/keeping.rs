@@ -187,3 +187,18 @@ fn k8_scrubbing_finds_a_restored_reading_that_its_page_left_undecided() {
     archive.scrub_further().unwrap();
     assert_eq!(archive.unlisted_readings(), [5]);
 }
+
+#[test]
+fn a_removal_waits_for_the_copying_of_spare_reports_that_began_for_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let archive = open(dir.path());
+    archive.keep_spare_reports(3);
+    for occasion in [1, 2] {
+        assert!(!archive.has_copied_spare_reports(occasion));
+        assert_eq!(archive.occasion_to_copy(), Some(occasion));
+        archive.note_copied_for(occasion - 1);
+        assert!(!archive.has_copied_spare_reports(occasion));
+        archive.note_copied_for(occasion);
+        assert!(archive.has_copied_spare_reports(occasion));
+    }
+}

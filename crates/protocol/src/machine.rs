@@ -363,7 +363,7 @@ pub trait Ledger {
     }
 
     /// Whether it has lately read all of its history from the disk, so that any damage is a gap by now.
-    /// The first question under each roster starts that reading.
+    /// It has also copied the other witnesses' spare reports. The first question under each roster starts both.
     fn is_read_back(&self, _generation: u64) -> bool {
         true
     }

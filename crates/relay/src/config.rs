@@ -80,6 +80,6 @@ impl Config {
     }
 }
 
-fn is_host_and_port(address: &str) -> bool {
+pub(crate) fn is_host_and_port(address: &str) -> bool {
     address.parse::<Authority>().is_ok_and(|it| !it.host().is_empty() && it.port_u16() > Some(0))
 }

@@ -1,17 +1,21 @@
 //! How far a relay has copied each witness's reports, which is what its receipts say.
 //!
 //! A copy is void once the witness has another edition of its reports, or the relay's disk may have come
-//! back empty. The copying then begins again, in a new **round**, and work of an earlier round counts for nothing.
+//! back empty or been exchanged. The copying then begins again, in a new **round**, and work of an earlier round counts for nothing.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
 use basin_api::wire::Copied;
-use basin_archive::lock;
+use basin_archive::{Archive, ReportFiles, StoreError, lock};
 
-/// By the witnesses' addresses.
-#[derive(Default)]
-pub struct Copies(Mutex<BTreeMap<String, Progress>>);
+pub struct Copies {
+    archive: Archive,
+    /// By the witnesses' addresses.
+    progress: Mutex<BTreeMap<String, Progress>>,
+    /// That of the relay's own files, into which it has copied.
+    own_edition: Mutex<Option<u64>>,
+}
 
 #[derive(Clone, Copy, Default)]
 pub struct Progress {
@@ -29,8 +33,23 @@ impl Progress {
 }
 
 impl Copies {
+    pub fn new(archive: Archive) -> Self {
+        let own_edition = archive.report_files().map(ReportFiles::edition).into();
+        Self { archive, progress: Mutex::default(), own_edition }
+    }
+
+    /// Forgets all copies if the relay's files are no longer those that took them. It reads the disk.
+    pub fn check_the_disk(&self) -> Result<(), StoreError> {
+        let edition = self.archive.report_files().map(ReportFiles::edition_on_the_disk);
+        let (edition, mut known) = (edition.transpose()?, lock(&self.own_edition));
+        if std::mem::replace(&mut *known, edition) != edition {
+            self.forget_all();
+        }
+        Ok(())
+    }
+
     fn with<T>(&self, witness: &str, work: impl FnOnce(&mut Progress) -> T) -> T {
-        work(lock(&self.0).entry(witness.into()).or_default())
+        work(lock(&self.progress).entry(witness.into()).or_default())
     }
 
     pub fn of(&self, witness: &str) -> Progress {
@@ -54,7 +73,7 @@ impl Copies {
     }
 
     pub fn forget_all(&self) {
-        lock(&self.0).values_mut().for_each(Progress::begin_a_round);
+        lock(&self.progress).values_mut().for_each(Progress::begin_a_round);
     }
 
     /// A witness of an earlier release names no edition.

@@ -257,6 +257,12 @@ impl Relay {
             for peer in &config.peers {
                 alerting.spawn(copy_floods(reach.clone(), peer.clone(), rule.clone()));
             }
+            let known = config.peers.iter().chain([&config.http]).cloned().collect();
+            alerting.spawn(crate::keepers::copy_from_the_unlisted(
+                reach.clone(),
+                known,
+                rule.clone(),
+            ));
             alerting.spawn(rule.run());
         }
         let wrap = move |router| wrap(fallback.into_iter().fold(router, Router::fallback_service));

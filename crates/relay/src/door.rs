@@ -17,7 +17,7 @@ use std::sync::{Arc, LazyLock, Mutex};
 
 use basin_api::client::ClientError;
 use basin_api::wire::{MAX_REPORT_EPOCHS_PER_ANSWER, ReportJson, ReportsJson};
-use basin_archive::{Archive, StoreError, lock};
+use basin_archive::{Archive, RECENT_REPORT_EPOCHS, StoreError, lock};
 use basin_protocol::roster::{KnownRoster, Rosters};
 use basin_reading::{
     Epoch, MAX_STATIONS, NodeKey, PreparedStation, ReportChecker, SignedReport, SignedVoucher,
@@ -95,11 +95,18 @@ impl Door {
             self.archive.record_reports(epoch, &news)?;
             self.archive.note_added_reports(epoch);
         }
-        let can_judge = |claim: &ReportJson| {
-            claim.scale == roster.annex.scale
-                && roster.stations.iter().any(|it| it.name == claim.station)
-        };
-        if claims.all(can_judge) { Ok(!news.is_empty()) } else { Err(Untaken::UnknownRoster) }
+        claims.try_for_each(|it| seat_of(roster, it).map(drop))?;
+        Ok(!news.is_empty())
+    }
+
+    /// The report, if the reach can have it and it is genuine. The caller saves it.
+    pub(crate) fn check(
+        &self,
+        (roster, epoch): (&KnownRoster, Epoch),
+        claim: &ReportJson,
+    ) -> Option<SignedReport> {
+        let genuine = || self.genuine_news((roster, epoch), &[], [claim].into_iter()).pop();
+        self.is_of_the_reach(epoch).then(genuine)?
     }
 
     /// Likewise for a source's answer about these epochs, and its vouchers. It takes all that it can.
@@ -109,7 +116,7 @@ impl Door {
         epochs: RangeInclusive<Epoch>,
         answer: &[ReportsJson],
     ) -> Result<(), Untaken> {
-        let (archive, mut judged) = (&self.archive, Ok(()));
+        let (archive, mut judged, mut must_sync) = (&self.archive, Ok(()), false);
         for json in epochs.filter_map(|epoch| answer.iter().find(|it| it.outcome.epoch == epoch)) {
             if let Some(signed) = json.voucher.clone().map(SignedVoucher::from)
                 && signed.voucher.reach == archive.reach()
@@ -124,10 +131,19 @@ impl Door {
             let epoch = json.outcome.epoch;
             match self.take((rosters.at(epoch), epoch), json.reports.iter()) {
                 Err(Untaken::UnknownRoster) => judged = Err(Untaken::UnknownRoster),
-                taken => _ = taken?,
+                taken => must_sync |= taken? && self.may_have_no_durable_copy(epoch),
             }
         }
+        if must_sync {
+            archive.sync_reports()?;
+        }
         judged
+    }
+
+    /// Witnesses sync no reports of their own, and one that another copies from may be about to leave.
+    fn may_have_no_durable_copy(&self, epoch: Epoch) -> bool {
+        self.archive.has_spare_reports()
+            || self.archive.open_epoch() <= epoch.saturating_add(RECENT_REPORT_EPOCHS)
     }
 
     /// Whether a source has filled a gap near this epoch. It may have left reports out, so the others are
@@ -172,4 +188,10 @@ impl Door {
         }
         all.entry(key).or_insert_with(|| PreparedStation::new(key).map(Arc::new)).clone()
     }
+}
+
+/// The seat of the claim's author, if this roster can judge the claim.
+pub(crate) fn seat_of(roster: &KnownRoster, claim: &ReportJson) -> Result<usize, Untaken> {
+    let seat = roster.stations.iter().position(|it| it.name == claim.station);
+    seat.filter(|_| claim.scale == roster.annex.scale).ok_or(Untaken::UnknownRoster)
 }

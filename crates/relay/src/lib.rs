@@ -27,6 +27,7 @@ mod door;
 pub mod export;
 mod follow;
 pub mod in_order;
+mod keepers;
 mod key_proof;
 mod late_reports;
 pub mod leaver;

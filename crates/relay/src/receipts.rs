@@ -171,6 +171,10 @@ pub(crate) fn routes(
                 DisclaimerJson { error: "no such reach".into(), relay: key.key(), signature };
             return Ok(Cache::Never.on((StatusCode::NOT_FOUND, Json(body))));
         };
+        let own = reach.clone();
+        let checked = reach.disk.aside(move || own.copies.check_the_disk()).await;
+        let unsure = || Refusal::unavailable("this relay cannot find its reports");
+        checked.ok().and_then(Result::ok).ok_or_else(unsure)?;
         let roster = reach.newest_roster();
         let witness = roster.witnesses.iter().find(|it| it.name == question.witness);
         let copied = witness.map(|it| reach.copies.for_a_receipt(&it.http, question.edition));

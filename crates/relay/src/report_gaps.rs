@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use basin_api::client::ClientError;
-use basin_api::wire::{EDITION_HEADER, MAX_REPORT_EPOCHS_PER_ANSWER};
+use basin_api::wire::{EDITION_HEADER, MAX_REPORT_EPOCHS_PER_ANSWER, RELAYS_HEADER};
 use basin_archive::{Finding, RECENT_REPORT_EPOCHS, ReportFiles, SPARE_REPORT_EPOCHS};
 use basin_reading::Epoch;
 use tokio::sync::Semaphore;
@@ -69,7 +69,9 @@ async fn copy_old(
 ) -> Result<(), Untaken> {
     let answer =
         reach.services.client.get(witness, &reach.path("reports/held")).await?.success()?;
-    let edition = answer.headers.get(EDITION_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+    let header = |name| answer.headers.get(name).and_then(|it| it.to_str().ok());
+    let edition = header(EDITION_HEADER).and_then(|it| it.parse().ok());
+    reach.keepers.note(witness, header(RELAYS_HEADER).unwrap_or_default());
     let listed: BTreeSet<Epoch> = answer.json()?;
     let Progress { round, copied, .. } = reach.copies.note_edition(witness, edition);
     for file in listed.into_iter().map(ReportFiles::span_of) {
@@ -79,10 +81,11 @@ async fn copy_old(
             continue;
         }
         let make_durable = || {
-            let archive = reach.archive.clone();
+            let own = reach.clone();
             reach.disk.aside(move || {
-                archive.report_files().inspect(|it| it.distrust_if_inherited(first));
-                archive.sync_reports()
+                own.copies.check_the_disk()?;
+                own.archive.report_files().inspect(|it| it.distrust_if_inherited(first));
+                own.archive.sync_reports()
             })
         };
         // Before too, so that no report counts as held which the disk lacks.

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use basin_api::ReportedEvents;
 use basin_api::client::{ClientError, Event};
-use basin_api::wire::{ReportEventJson, ReportsJson};
-use basin_archive::Archive;
+use basin_api::wire::{OutcomeJson, ReportEventJson, ReportsJson};
+use basin_archive::{Archive, RECENT_REPORT_EPOCHS};
 use basin_reading::Epoch;
 use basin_reading::warning::Warning;
 use tokio::sync::watch;
@@ -60,11 +60,38 @@ pub async fn await_bracket(archive: &Archive, epoch: Epoch) {
 }
 
 /// Holds a new reading back until its reports would outlast a power cut. The stations keep none of a signed
-/// epoch, and the witnesses sync none. A slow disk delays the reading only so long, and a crowded one not at all.
+/// epoch, and the witnesses sync none. A slow disk delays the reading only so long. On a crowded
+/// one the reports share the reading's own sync.
 pub async fn await_sync(archive: &Archive, epoch: Epoch) {
     if archive.has_reports_in_memory(epoch) && !archive.is_crowded() {
         let eighth = Duration::from_millis(archive.schedule().period_ms / 8);
         tokio::time::timeout(eighth.min(SYNC_WAIT), archive.reports_synced()).await.ok();
+    }
+}
+
+/// Likewise for readings that were asked for, and so came without their reports. The witnesses' systems have
+/// written older reports out by themselves.
+pub async fn fetch_ahead_of(reach: &Arc<Reach>, source: &str, claims: &[OutcomeJson]) {
+    let (archive, open) = (&reach.archive, reach.archive.open_epoch());
+    let is_new = |epoch: &Epoch| {
+        (open.saturating_sub(RECENT_REPORT_EPOCHS)..=open).contains(epoch)
+            && archive.newest_gap(*epoch..=*epoch).is_some()
+    };
+    let signed = claims.iter().filter(|it| it.signed_reading().is_some());
+    let epochs = signed.map(|it| it.epoch).filter(is_new);
+    let lacking = epochs
+        .clone()
+        .filter(|it| !archive.has_reports_in_memory(*it) || archive.bracket(*it).is_none());
+    if let Some((first, last)) = lacking.clone().min().zip(lacking.max())
+        && archive.report_files().is_some()
+    {
+        let quarter = Duration::from_millis(archive.schedule().period_ms / 4);
+        tokio::time::timeout(quarter.min(BRACKET_WAIT), fetch(reach, source, first..=last))
+            .await
+            .ok();
+    }
+    if let Some(newest) = epochs.max() {
+        await_sync(archive, newest).await;
     }
 }
 

@@ -1,23 +1,26 @@
-//! A witness that is new, or has lost its disk, copies the other witnesses' spare reports.
+//! A witness copies the other witnesses' spare reports, and their logs of late ones.
 //!
 //! While the relays are away those are the only copies, and replacing the witnesses one by one would
 //! otherwise lose them all. The copying is slow on purpose, since the witness has epochs to settle.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use basin_api::client::Client;
-use basin_api::wire::{MAX_REPORT_EPOCHS_PER_ANSWER, ReportsJson};
-use basin_archive::{Archive, ReportFiles};
+use basin_api::client::{Client, ClientError};
+use basin_api::wire::{
+    LateCursor, LateReportsJson, MAX_REPORT_EPOCHS_PER_ANSWER, ReportEventJson, ReportsJson,
+};
+use basin_archive::{Archive, ReportFiles, lock};
 use basin_protocol::roster::Rosters;
+use basin_protocol::seats::{Seat, Seats};
 use basin_reading::Epoch;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use crate::door::Door;
 pub use crate::door::Untaken;
+use crate::door::{Door, seat_of};
 
 /// Before each question. Checking an answer takes about 70 ms, so a day of one reach takes two minutes.
 const PAUSE: Duration = Duration::from_millis(250);
@@ -29,15 +32,88 @@ pub struct Copying {
     door: Arc<Door>,
     /// The witness has taken the later epochs' reports itself.
     end: Epoch,
+    logged: Arc<Mutex<Logged>>,
+}
+
+/// Whose reports its own log of late ones has, as far as that has been read.
+#[derive(Default)]
+struct Logged {
+    seats: BTreeMap<Epoch, Seats>,
+    cursor: LateCursor,
 }
 
 impl Copying {
     pub fn new(archive: Archive) -> Self {
-        Self { door: Door::new(archive.clone()).into(), end: archive.open_epoch(), archive }
+        let door = Door::new(archive.clone()).into();
+        Self { door, end: archive.open_epoch(), archive, logged: Arc::default() }
     }
 
-    /// Takes from one witness the reports of those epochs of which this one has too few.
+    /// Returns once what it has taken from this witness is on its disk.
     pub async fn take_from(
+        &self,
+        client: &Client,
+        rosters: &Rosters,
+        witness: &str,
+    ) -> Result<(), Untaken> {
+        match self.take_the_log(client, rosters, witness).await {
+            Err(away @ Untaken::Client(ClientError::Transport(_) | ClientError::TimedOut)) => {
+                Err(away)
+            }
+            // A fault in one must not keep it from the other.
+            logged => self.take_the_files(client, rosters, witness).await.and(logged),
+        }
+    }
+
+    /// The files lack the late reports of older epochs, and a relay has passed those of the others.
+    async fn take_the_log(
+        &self,
+        client: &Client,
+        rosters: &Rosters,
+        witness: &str,
+    ) -> Result<(), Untaken> {
+        self.archive.earliest_epoch().ok_or(Untaken::UnknownFounding)?;
+        let (reach, mut cursor) = (self.archive.reach(), LateCursor::default());
+        loop {
+            let LateCursor { file, skip } = cursor;
+            let path = format!("/v1/reaches/{reach}/reports/late?file={file}&skip={skip}");
+            let LateReportsJson { next, reports, .. } = client.get_json(witness, &path).await?;
+            if reports.is_empty() || std::mem::replace(&mut cursor, next) == next {
+                return Ok(());
+            }
+            let (own, known) = (self.clone(), rosters.clone());
+            spawn_blocking(move || own.adopt(&known, &reports)).await??;
+            sleep(PAUSE).await;
+        }
+    }
+
+    fn adopt(&self, rosters: &Rosters, claims: &[ReportEventJson]) -> Result<(), Untaken> {
+        let seat_of = |it: &ReportEventJson| Ok(seat_of(rosters.at(it.epoch), &it.report)? as Seat);
+        let Logged { seats, cursor } = &mut *lock(&self.logged);
+        while let Some(own) = self.archive.late_reports(*cursor)?.filter(|it| it.next != *cursor) {
+            for it in &own.reports {
+                if let Ok(seat) = seat_of(it) {
+                    seats.entry(it.epoch).or_default().insert(seat);
+                }
+            }
+            *cursor = own.next;
+        }
+        let (mut news, mut judged) = (BTreeMap::new(), Ok(()));
+        for it @ ReportEventJson { epoch, report } in claims {
+            match seat_of(it) {
+                Ok(seat) if seats.get(epoch).is_some_and(|it| it.contains(seat)) => {}
+                Ok(seat) => {
+                    let genuine = self.door.check((rosters.at(*epoch), *epoch), report);
+                    news.extend(genuine.map(|it| ((*epoch, seat), (*epoch, it))));
+                }
+                Err(unknown) => judged = Err(unknown),
+            }
+        }
+        self.archive.adopt_late_reports(&Vec::from_iter(news.into_values()))?;
+        judged
+    }
+
+    /// Takes the reports of those epochs of which this witness has too few.
+    async fn take_the_files(
         &self,
         client: &Client,
         rosters: &Rosters,

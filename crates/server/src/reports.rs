@@ -9,7 +9,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use basin_api::wire::{
     EDITION_HEADER, LateCursor, MAX_REPORT_EPOCHS_PER_ANSWER, NoticeJson, NoticesJson, OutcomeJson,
-    Verdict, VoucherJson,
+    RELAYS_HEADER, Verdict, VoucherJson,
 };
 use basin_archive::{Archive, Finding, StoreError};
 use basin_reading::{Epoch, Outcome, SignedReport, SignedVoucher};
@@ -200,7 +200,9 @@ pub async fn held(
             }
         }
     }
-    Ok(Cache::Never.on(([(EDITION_HEADER, edition.to_string())], Json(firsts))))
+    let relays = Vec::from_iter(archive.keepers()).join(",");
+    let headers = [(EDITION_HEADER, edition.to_string()), (RELAYS_HEADER, relays)];
+    Ok(Cache::Never.on((headers, Json(firsts))))
 }
 
 /// The reaches that have late reports, restored readings or no key, so that a relay need not ask about each.

@@ -9,6 +9,8 @@ use super::{ReportEventJson, text};
 
 /// On `/v1/reaches/{reach}/reports/held`: a number that changes whenever a witness may have gained old reports.
 pub const EDITION_HEADER: &str = "basin-edition";
+/// On the same: the relays that sign receipts for the witness's reports of that reach, with commas between them.
+pub const RELAYS_HEADER: &str = "basin-relays";
 
 /// A place in a witness's log of late reports. The default is its start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

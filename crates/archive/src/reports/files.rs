@@ -138,6 +138,19 @@ impl ReportFiles {
         Ok(())
     }
 
+    fn has_moved(&self) -> Result<bool, StoreError> {
+        let listed_in = *lock(&self.listed_in);
+        Ok(listed_in != Some(self.inode()?))
+    }
+
+    /// As [`ReportFiles::edition`], after a look whether a disk has been mounted on the directory, or taken away.
+    pub fn edition_on_the_disk(&self) -> Result<u64, StoreError> {
+        if self.has_moved()? {
+            self.list_again()?;
+        }
+        Ok(self.edition())
+    }
+
     fn inode(&self) -> Result<(u64, u64), StoreError> {
         fs::metadata(&self.dir).map(|it| (it.dev(), it.ino())).map_err(at(&self.dir))
     }
@@ -268,7 +281,7 @@ impl ReportFiles {
         let number = epoch / FILE_EPOCHS;
         let path = path(&self.dir, number, REPORTS);
         self.require_room().map_err(at(&self.dir))?;
-        if *lock(&self.listed_in) != Some(self.inode()?) {
+        if self.has_moved()? {
             self.list_while_writing()?;
         }
         let (file, seats) = self.widened(&path, roster.stations.len()).map_err(at(&path))?;

@@ -99,6 +99,24 @@ impl Archive {
         files.require_room().map_err(at(files.dir()))?;
         log.append(files.dir(), &reports)?;
         lock(&log.unsaved).drain(..reports.len());
+        self.file_late_reports(files, &reports)
+    }
+
+    /// Returns once these verified reports from another witness's log are in its own.
+    pub fn adopt_late_reports(&self, reports: &[(Epoch, SignedReport)]) -> Result<(), StoreError> {
+        let Some(files) = self.report_files() else { return Ok(()) };
+        reports.chunks(FILE_REPORTS).try_for_each(|reports| {
+            files.require_room().map_err(at(files.dir()))?;
+            self.held_reports().late.append(files.dir(), reports)?;
+            self.file_late_reports(files, reports)
+        })
+    }
+
+    fn file_late_reports(
+        &self,
+        files: &ReportFiles,
+        reports: &[(Epoch, SignedReport)],
+    ) -> Result<(), StoreError> {
         // The first report of a station stays, and a liar must not make a file for every past hour.
         let is_news = |(epoch, report): &&(Epoch, SignedReport)| {
             (files.has_file_of(*epoch) || self.is_spare(*epoch))

@@ -4,13 +4,14 @@
 //! until the relays have signed for them.
 
 mod files;
+mod handover;
 mod late;
 mod reported;
 mod scale;
 mod spare;
 mod vouchers;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::{Arc, Mutex, OnceLock};
 
@@ -33,6 +34,9 @@ pub(crate) struct Reports {
     spare_seats: OnceLock<usize>,
     known_scale: scale::KnownScale,
     late: late::LateLog,
+    handover: Mutex<Option<handover::Handover>>,
+    /// At a witness: the relays that have signed for this reach.
+    keepers: Mutex<BTreeSet<String>>,
     /// Apart from the archive's other changes, which wake every subscriber.
     arrivals: watch::Sender<()>,
     /// Signals each new subscriber to the arrivals.
@@ -58,6 +62,8 @@ struct Recent {
     reports: Vec<SignedReport>,
     /// So many of them are in the files.
     saved: usize,
+    /// And so many of those have been synced.
+    synced: usize,
 }
 
 impl Archive {
@@ -159,9 +165,27 @@ impl Archive {
     pub fn sync_reports(&self) -> Result<(), StoreError> {
         let wanted = *self.held_reports().syncs_wanted.borrow();
         let saved = self.save_reports();
+        let recent = &self.held_reports().recent;
+        let written =
+            Vec::from_iter(lock(recent).iter().map(|(epoch, it)| (*epoch, it.scale, it.saved)));
         let synced = self.report_files().map_or(Ok(()), ReportFiles::sync);
+        for (epoch, scale, count) in written.into_iter().filter(|_| synced.is_ok()) {
+            let mut recent = lock(recent);
+            recent
+                .get_mut(&epoch)
+                .into_iter()
+                .filter(|it| it.scale == scale)
+                .for_each(|it| it.synced = count);
+        }
         self.held_reports().syncs_tried.send_modify(|tried| *tried = wanted.max(*tried));
         saved.and(synced)
+    }
+
+    /// How many reports it holds of each of the newest epochs, unless they would all outlast a power cut.
+    pub fn unsynced_report_counts(&self) -> BTreeMap<Epoch, usize> {
+        let recent = lock(&self.held_reports().recent);
+        let unsynced = recent.iter().filter(|(_, it)| it.synced < it.reports.len());
+        unsynced.map(|(epoch, it)| (*epoch, it.reports.len())).collect()
     }
 
     /// Signals that a client waits for [`Archive::sync_reports`].

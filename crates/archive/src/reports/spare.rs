@@ -4,11 +4,13 @@
 //! receipts of all relays do, and the witness asks for those itself. The server writes the files on the side.
 //! They are not synced, since each of the witnesses has them.
 
+use std::collections::BTreeSet;
+
 use basin_api::wire::Copied;
 use basin_reading::Epoch;
 
 use super::{Keeper, late};
-use crate::{Archive, StoreError, now_ms};
+use crate::{Archive, StoreError, lock, now_ms};
 
 /// So many epochs' reports stay though they are copied: a day at the usual period, and 37 MB for 30 stations.
 pub const SPARE_REPORT_EPOCHS: u64 = 17_280;
@@ -77,6 +79,15 @@ impl Archive {
     /// Whether reports have waited for their receipts for hours, so that a relay seems to be away.
     pub fn has_piled_up_reports(&self) -> bool {
         self.has_spare_reports() && self.age_of_the_oldest_reports() > SPARE_REPORT_EPOCHS * 9 / 8
+    }
+
+    /// The relays on whose receipts the witness deletes this reach's reports.
+    pub fn keepers(&self) -> BTreeSet<String> {
+        lock(&self.held_reports().keepers).clone()
+    }
+
+    pub fn set_keepers(&self, relays: BTreeSet<String>) {
+        *lock(&self.held_reports().keepers) = relays;
     }
 
     /// The caller has verified that every relay has copied so much of this edition.

@@ -71,7 +71,14 @@ async fn delete_copied(client: &Client, config: &WitnessConfig, reach: &OpenReac
         ensure!(is_signed, "the receipt of {relay} is FORGED");
         require_listed_key(&config.identity, relay, key).map(|()| copied)
     };
-    let checked = config.relays.iter().zip(answers).map(check).collect::<Result<Vec<_>>>()?;
+    let checked = Vec::from_iter(config.relays.iter().zip(answers).map(check));
+    // One that is away for now may still have the only copies.
+    let known = archive.keepers();
+    let keepers = config.relays.iter().zip(&checked).filter(|(relay, checked)| {
+        checked.as_ref().map_or(known.contains(*relay), Option::is_some)
+    });
+    archive.set_keepers(keepers.map(|(relay, _)| relay.clone()).collect());
+    let checked = checked.into_iter().collect::<Result<Vec<_>>>()?;
     let copied = checked.into_iter().flatten().reduce(Copied::in_common);
     let copied = copied.context("none of its `relays` serves the reach")?;
     Ok(tokio::task::spawn_blocking(move || archive.delete_copied_reports(edition, copied))

@@ -133,7 +133,8 @@ impl Ledger for Overlay<'_> {
     }
 
     fn is_read_back(&self, generation: u64) -> bool {
-        self.archive.is_read_back(generation)
+        // Each question starts its work, so both are asked.
+        self.archive.is_read_back(generation) & self.archive.has_copied_spare_reports(generation)
     }
 
     fn is_all_missed(&self, epochs: RangeInclusive<Epoch>) -> bool {

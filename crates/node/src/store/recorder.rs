@@ -1,23 +1,45 @@
 //! A relay's new outcomes, which share their syncs as a witness's do once its disk is crowded (D5).
 //!
+//! The newest reports go into the same commit, and stay in the log until the reach's turn has synced their file.
+//! Stations keep none of a signed epoch, and witnesses sync none, so that may be the only durable copy.
+//!
 //! A relay of fewer reaches syncs each outcome in its archive, so no reach there waits for another's file.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Mutex;
 
 use anyhow::Result;
 use basin_archive::{Archive, MissedRun};
-use basin_reading::{Epoch, Outcome};
+use basin_protocol::machine::Label;
+use basin_protocol::roster::digest;
+use basin_protocol::statement::{Digest, encode, load};
+use basin_reading::{Epoch, Outcome, Signature, SignedReport};
 
 use super::disk::MOST_JOURNALED_AT_ONCE;
 use super::{Disk, SharedLog, Store, Write};
 use crate::lock;
 
+const REPORTS_PREFIX: &str = "reports-";
+/// Room for the reports of a turn among 64 stations, so that they cause no sync of the reach's own journal.
+const MOST_SECTION_BYTES: usize = 128 * 1024;
+
+/// An epoch, its roster, and its reports by seat.
+type SavedReports = (Epoch, Digest, Vec<(usize, i32, Signature)>);
+
 pub struct Recorder {
     log: SharedLog,
     archive: Archive,
     /// `None` until it is needed, and after a write has failed.
-    disk: Mutex<Option<Disk>>,
+    disk: Mutex<Option<Open>>,
+}
+
+struct Open {
+    disk: Disk,
+    /// How many reports of each epoch the log has.
+    logged: BTreeMap<Epoch, usize>,
+    /// What it had when it was opened.
+    found: Vec<SavedReports>,
 }
 
 impl Recorder {
@@ -29,16 +51,55 @@ impl Recorder {
         Ok(recorder)
     }
 
+    /// Likewise for the reports, once the archive has its rosters.
+    pub fn restore_reports(&self) {
+        let found = lock(&self.disk).as_mut().map(|it| std::mem::take(&mut it.found));
+        for (epoch, saved_under, reports) in found.into_iter().flatten() {
+            let roster = self.archive.roster_at(epoch).filter(|it| digest(it) == saved_under);
+            let report = |(seat, level_mm, signature)| {
+                let station = roster.as_ref()?.stations.get::<usize>(seat)?.key;
+                Some(SignedReport { station, level_mm, signature })
+            };
+            self.archive
+                .publish_reports(epoch, &Vec::from_iter(reports.into_iter().filter_map(report)));
+            // Later epochs may push them out of memory. The next save warns if this one fails.
+            self.archive.save_reports().ok();
+        }
+    }
+
     /// Blocks until the outcomes and proofs are durable, and then serves them.
     pub fn record(&self, runs: Vec<MissedRun>, outcomes: &[(Epoch, Outcome)]) -> Result<()> {
         if !self.archive.is_crowded() || outcomes.len() > MOST_JOURNALED_AT_ONCE {
             return Ok(self.archive.record_proven(runs, outcomes)?);
         }
         let mut held = lock(&self.disk);
-        let mut disk = held.take().map_or_else(|| self.disk(), Ok)?;
-        disk.commit(&[Write::Missed(runs), Write::Outcomes(outcomes.into())])?;
-        *held = Some(disk);
+        let mut open = held.take().map_or_else(|| self.disk(), Ok)?;
+        let mut writes = self.writes_of_reports(&mut open.logged);
+        writes.extend([Write::Missed(runs), Write::Outcomes(outcomes.into())]);
+        open.disk.commit(&writes)?;
+        *held = Some(open);
         Ok(())
+    }
+
+    /// What makes the log hold those reports that no synced file has.
+    fn writes_of_reports(&self, logged: &mut BTreeMap<Epoch, usize>) -> Vec<Write> {
+        let before = std::mem::replace(logged, self.archive.unsynced_report_counts());
+        let label = |epoch| Label(format!("{REPORTS_PREFIX}{epoch}"));
+        let put = |epoch| {
+            let (roster, reports) = (self.archive.roster_at(epoch)?, self.archive.reports(epoch));
+            let seated = reports.iter().filter_map(|it| {
+                let seat = roster.stations.iter().position(|member| member.key == it.station)?;
+                Some((seat, it.level_mm, it.signature))
+            });
+            let saved: SavedReports = (epoch, digest(&roster), seated.collect());
+            Some(Write::Put(label(epoch), encode(&saved).into()))
+        };
+        let erasures = before.keys().filter(|it| !logged.contains_key(it));
+        let news = logged.iter().filter(|(epoch, count)| before.get(epoch) != Some(count));
+        erasures
+            .map(|it| Write::Erase(label(*it)))
+            .chain(news.filter_map(|(epoch, _)| put(*epoch)))
+            .collect()
     }
 
     /// For a directory that may have been replaced. The log's entries count only under a tag that is there.
@@ -50,9 +111,14 @@ impl Recorder {
         self.archive.dir().join("state")
     }
 
-    fn disk(&self) -> Result<Disk> {
-        let (store, mut saved) = Store::open_sharing(&self.dir(), &self.log, self.archive.reach())?;
-        Disk::open((store, &mut saved), self.archive.clone(), PathBuf::new())
+    fn disk(&self) -> Result<Open> {
+        let (mut store, mut saved) =
+            Store::open_sharing(&self.dir(), &self.log, self.archive.reach())?;
+        store.state.most_section_bytes = MOST_SECTION_BYTES;
+        let found: Vec<SavedReports> = load(&saved, REPORTS_PREFIX).collect();
+        let logged = found.iter().map(|(epoch, _, reports)| (*epoch, reports.len())).collect();
+        let disk = Disk::open((store, &mut saved), self.archive.clone(), PathBuf::new())?;
+        Ok(Open { disk, logged, found })
     }
 }
 

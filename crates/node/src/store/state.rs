@@ -28,6 +28,7 @@ pub struct State {
     section: Option<Section>,
     /// Some change must be durable after the next [`State::sync`].
     needs_sync: bool,
+    pub most_section_bytes: usize,
 }
 
 impl State {
@@ -47,7 +48,8 @@ impl State {
                 values.remove(&label);
             }
         }
-        let mut state = Self { journal, section, needs_sync: false };
+        let mut state =
+            Self { journal, section, needs_sync: false, most_section_bytes: MAX_SECTION_BYTES };
         // Otherwise the journal is as it was last synced, and a start need write nothing.
         if !state.section.as_ref().is_some_and(|it| it.is_confirmed) {
             files::sync_parent(dir)?;
@@ -82,7 +84,7 @@ impl State {
         let sizes =
             changes.map(|(label, value)| label.0.len() + value.as_ref().map_or(0, Vec::len));
         match &mut self.section {
-            Some(section) if sizes.sum::<usize>() <= MAX_SECTION_BYTES => section.commit(),
+            Some(section) if sizes.sum::<usize>() <= self.most_section_bytes => section.commit(),
             _ => self.fold(),
         }
     }

@@ -121,7 +121,7 @@ fn neither_a_stray_file_nor_a_failed_listing_loses_the_vouchers() {
 }
 
 /// A peer that holds the reports of these epochs, and every voucher.
-fn peer_with(rig: &mut Rig, epochs: &[Epoch]) -> Node {
+pub fn peer_with(rig: &mut Rig, epochs: &[Epoch]) -> Node {
     let mut peer = Node::new(1, rig.group.schedule);
     let (key, first_epoch) = (rig.group.key(), rig.first_epoch);
     peer.learn(&rig.rosters);

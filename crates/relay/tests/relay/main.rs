@@ -12,6 +12,7 @@ mod doctored;
 mod exports;
 mod floods;
 mod following;
+mod handover;
 mod history;
 mod kept_reports;
 mod nginx;

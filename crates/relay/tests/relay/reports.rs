@@ -319,3 +319,31 @@ async fn a_question_for_newcomers_reports_waits_for_their_voucher() {
     let (json, ()) = tokio::join!(served(&relay, epoch), vouch);
     assert_eq!(json.map(|it| (it.reports.len(), it.outcome.bound_mm)), Some((15, Some(0))));
 }
+
+/// Its heir has left again by the next voucher, and the last one names too few of the reports' authors.
+#[tokio::test]
+#[should_panic(expected = "they have no proof")]
+async fn known_issue_the_reports_of_a_roster_that_never_got_a_voucher_are_proved_by_a_later_one() {
+    let mut rig = Rig::of(Group::unhurried(), 9, 5);
+    let epoch = rig.group.now() - 2;
+    for (from_epoch, number) in [(epoch, 77), (epoch + 1, 78)] {
+        let leaver = rig.rosters.newest().stations[0].clone();
+        let (name, key) = (format!("n{number}"), identity(number).key());
+        let incoming = Member { name, key, ..Member::clone(&leaver) };
+        rig.amend(from_epoch, Change::SwapStation { outgoing: leaver.key, incoming });
+    }
+    rig.start(0..5);
+    let witness = &rig.witnesses[0];
+    let all = [2..=15, 77..=77].map(|stations| reports(&rig, epoch, stations, 1000)).concat();
+    witness.archive.publish_reports(epoch, &all);
+    witness.record(&[rig.group.reading_of(epoch, 1000)]);
+    let relay = rig.relay();
+    until_holding(&relay, epoch, 15).await;
+    relay.until_holding(rig.group.reading_of(epoch, 1000)).await;
+    relay.archive.keep_voucher(rig.group.vouch_for(rig.rosters.charter())).unwrap();
+    relay.archive.publish_voucher(rig.group.vouch_for(rig.rosters.newest()));
+    let raw = format!("/v1/reaches/r07/reports?from={epoch}&to={epoch}&raw=yes");
+    let held: Vec<ReportsJson> = client().get_json(&relay.http, &raw).await.unwrap();
+    assert_eq!(held[0].reports.len(), 15);
+    assert!(served(&relay, epoch).await.is_some(), "they have no proof");
+}

@@ -257,3 +257,16 @@ async fn a_relay_serves_no_proof_of_the_key_that_its_disk_has_damaged() {
         assert!(keyed.is_none() || keyed == genuine, "byte {place}");
     }
 }
+
+#[tokio::test]
+async fn a_receipt_covers_no_reports_that_went_with_a_mounted_disk() {
+    let rig = with_old_reports();
+    let (epoch, dir) = (rig.first_epoch, rig.config.data_dir.join("r07/reports"));
+    let relay = rig.relay();
+    eventually("it signs", async || is_signed_for(&rig, &relay, epoch).await).await;
+    // To the relay, a disk that is unmounted leaves another directory at the same path.
+    fs::rename(&dir, dir.with_extension("unmounted")).unwrap();
+    fs::create_dir(&dir).unwrap();
+    eventually("it signs again", async || is_signed_for(&rig, &relay, epoch).await).await;
+    assert_eq!(relay.archive.reports(epoch).len(), 30);
+}
