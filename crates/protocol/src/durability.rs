@@ -41,6 +41,7 @@ impl Needs {
             Message::ToStation(message) => Self::to_station(message),
             Message::ToWitness(message) => Self::to_witness(message),
             Message::IsIt(_) | Message::Only { .. } | Message::Parked { .. } => Self::Nothing,
+            Message::Woken(_) => Self::Nothing,
             // The signers of a reading have saved its permit (S4).
             Message::History(history::Message::News(Outcomes { settled, pages, .. }))
                 if settled.is_empty() && pages.is_empty() =>

@@ -41,6 +41,7 @@ enum Task {
     Strike,
     Start(NodeId),
     Resume(NodeId),
+    Wake(Vec<NodeId>),
     Mend(Vec<NodeId>, Vec<NodeId>),
     SetClock(NodeId, i64),
     RestoreLinks(NodeId),
@@ -88,6 +89,13 @@ impl Storm {
         self
     }
 
+    /// Often the witnesses among its victims also park the reach.
+    #[must_use]
+    pub fn parking(mut self) -> Self {
+        self.kinds.extend(vec![Storm::park as Fault; self.kinds.len().div_ceil(4)]);
+        self
+    }
+
     pub fn add_victim(&mut self, id: NodeId) {
         self.victims.push(id);
     }
@@ -124,6 +132,7 @@ impl Storm {
             Task::Strike => self.kinds[self.dice.gen_range(0..self.kinds.len())](self, world),
             Task::Start(id) => world.start(id),
             Task::Resume(id) => world.resume(id),
+            Task::Wake(witnesses) => world.set_parked(&witnesses, false),
             Task::Mend(left, right) => world.mend(&left, &right),
             Task::SetClock(id, offset_ms) => world.set_clock(id, offset_ms),
             Task::RestoreLinks(id) => set_links_of(world, id, world.plan.link),
@@ -242,6 +251,22 @@ impl Storm {
         let id = self.victim();
         world.pause(id);
         self.undo_later(world, Task::Resume(id));
+    }
+
+    /// They wake together, for whichever epoch they like, and mostly as far ahead of it as a driver would.
+    fn park(&mut self, world: &mut World) {
+        let mut witnesses = if self.dice.r#gen() {
+            self.victims.clone()
+        } else {
+            self.some_of(&self.victims.clone())
+        };
+        witnesses.retain(|&id| world.node(id).role == Role::Witness);
+        world.set_parked(&witnesses, true);
+        let (first, period_ms) = (world.epoch() + self.dice.gen_range(2..10), world.plan.period_ms);
+        let lead_ms =
+            if self.dice.r#gen() { 3 * period_ms / 5 } else { self.dice.gen_range(0..period_ms) };
+        let after_ms = world.charter.schedule.tick_ms(first) - lead_ms - world.now_ms();
+        self.later(world, after_ms, Task::Wake(witnesses));
     }
 
     fn partition(&mut self, world: &mut World) {

@@ -23,6 +23,14 @@ const HELD_EPOCHS: u64 = 24;
 /// The base is saved once it is so much lower, which on a steady river is ten times a day.
 const UNSAVED_MM: i64 = 50;
 const LABEL: &str = "flood-base";
+/// A hold that no reading shows is saved once it is so much longer.
+const UNSAVED_EPOCHS: u64 = 4;
+const HOLD_LABEL: &str = "flood-until";
+/// A station repeats its word to a witness that still has the reach parked after so many epochs, and then after
+/// twice as many each time. The word may have been lost, since the witness is overloaded.
+const FIRST_REPEAT_EPOCHS: u64 = 2;
+/// It repeats the word this often in any case.
+const REPEAT_EPOCHS: u64 = HELD_EPOCHS / 2;
 
 #[derive(Default)]
 pub(super) struct Flood {
@@ -32,12 +40,15 @@ pub(super) struct Flood {
     /// How far above the base it was last seen. A calibration changes the levels, and not this.
     height_mm: i64,
     until: Epoch,
-    /// The epoch of the start. The hold is not saved, so the readings before it are read again.
+    /// At a witness: the same by brackets and the stations' words alone, and as it is saved.
+    unsigned_until: Epoch,
+    saved_until: Epoch,
+    /// The epoch of the start. The readings before it are read again, for their hold is not saved.
     started: Epoch,
     /// At a witness: the last epoch in which each station said that its gauge is in flood.
     rising: BTreeMap<NodeKey, Epoch>,
-    /// At a station: the last epoch in which it said so.
-    told: Epoch,
+    /// At a station: the last epoch in which it told each witness so, and after how many it may again.
+    told: BTreeMap<NodeKey, (Epoch, u64)>,
 }
 
 impl Flood {
@@ -45,10 +56,19 @@ impl Flood {
     pub fn load(saved: &Saved, open: Epoch) -> Self {
         let newest = load::<(Epoch, Scale, i64)>(saved, LABEL).find(|it| it.0 <= open);
         let base = newest.map(|(_, scale, base_mm)| (scale, base_mm));
-        Self { base, saved: base, started: open, ..Self::default() }
+        let until = load(saved, HOLD_LABEL).find(|it| *it <= open + HELD_EPOCHS).unwrap_or(0);
+        Self { base, saved: base, until, started: open, ..Self::default() }
     }
 
-    pub fn save(&mut self, open: Epoch) -> Option<Action> {
+    pub fn save(&mut self, open: Epoch) -> impl Iterator<Item = Action> + use<> {
+        let hold = (self.saved_until + UNSAVED_EPOCHS <= self.unsigned_until).then(|| {
+            self.saved_until = self.unsigned_until;
+            put(Label(HOLD_LABEL.into()), &self.saved_until)
+        });
+        self.save_the_base(open).into_iter().chain(hold)
+    }
+
+    fn save_the_base(&mut self, open: Epoch) -> Option<Action> {
         let (scale, base_mm) = self.base?;
         if self.saved.is_some_and(|it| it.0 == scale && it.1 < base_mm + UNSAVED_MM) {
             return None;
@@ -97,6 +117,7 @@ impl Flood {
             let reported = Reported::of(levels, view.known.rosters.at(open).quorum(), 0);
             if let Some(bracket) = reported.and_then(Reported::bracket) {
                 self.note(view, open, (bracket.low_mm(), bracket.high_mm()));
+                self.unsigned_until = self.until;
             }
         }
     }
@@ -105,11 +126,25 @@ impl Flood {
         view.ledger.signed_mm(epoch).map(|mm| self.note(view, epoch, (mm, mm))).is_some()
     }
 
-    /// Whether a station that is parked somewhere should say now that its gauge is in flood.
-    pub fn must_tell(&mut self, open: Epoch) -> bool {
-        let is_due = self.is_on(open + HELD_EPOCHS - 2) && self.told + HELD_EPOCHS / 2 <= open;
-        self.told = if is_due { open } else { self.told };
+    /// Whether a station that is parked somewhere should tell this witness now that its gauge is in flood.
+    pub fn must_tell(&mut self, open: Epoch, witness: NodeKey, is_parked: bool) -> bool {
+        if !self.is_on(open + HELD_EPOCHS - 2) {
+            self.told.retain(|_, (told, _)| open < *told + REPEAT_EPOCHS);
+            return false;
+        }
+        let last = self.told.get(&witness).copied();
+        let due = |(told, pause)| told + if is_parked { pause } else { REPEAT_EPOCHS };
+        let is_due = last.is_none_or(|it| due(it) <= open);
+        if is_due {
+            let pause = last.map_or(FIRST_REPEAT_EPOCHS, |(_, it)| REPEAT_EPOCHS.min(2 * it));
+            self.told.insert(witness, (open, pause));
+        }
         is_due
+    }
+
+    /// The witness may have restarted, or missed the word while there was no connection.
+    pub fn on_connected(&mut self, witness: &NodeKey) {
+        self.told.remove(witness);
     }
 
     pub fn on_rising(&mut self, view: View, from: NodeKey) {
@@ -119,6 +154,7 @@ impl Flood {
             .retain(|it, said| open < *said + HELD_EPOCHS && roster.station_seat(it).is_some());
         if self.rising.len() >= roster.quorum().one_honest() {
             self.until = self.until.max(open + HELD_EPOCHS);
+            self.unsigned_until = self.until;
         }
     }
 }

@@ -11,6 +11,7 @@ use basin_reading::{Epoch, NodeKey, SignedReport};
 use super::{Node, Turn};
 use crate::agreement::Report;
 use crate::enactment::scale_in_doubt_from;
+use crate::identity::verify_all;
 use crate::machine::Action;
 use crate::offence::{Offence, require};
 use crate::statement::Statement;
@@ -67,15 +68,17 @@ impl Node {
             .last_listing(&from)
             .is_some_and(|(it, _)| rosters.at(oldest).generation <= it.generation);
         let is_needed = |epoch| oldest <= epoch || turn.ledger.signed_mm(epoch).is_none();
-        let mut news = Vec::new();
+        let (mut news, mut signed) = (Vec::new(), Vec::new());
         for &(epoch, report @ Report { level_mm, signature, .. }) in &late.reports {
             let roster = rosters.at(epoch);
             let is_its_own = was_lately_seated && roster.station_seat(&from).is_some();
             if first <= epoch && is_its_own && is_needed(epoch) {
-                report.measured(epoch).check(roster.charter_scope, &from, &signature)?;
+                signed.push((report.measured(epoch).bytes(roster.charter_scope), signature));
                 news.push((epoch, SignedReport { station: from, level_mm, signature }));
             }
         }
+        let signed = signed.iter().map(|(bytes, signature)| (from, bytes.as_slice(), *signature));
+        require(verify_all(signed), Offence::Forged)?;
         (sender.newest_taken, sender.unanswered) = (last.max(sender.newest_taken), Some(last));
         turn.actions.extend((!news.is_empty()).then_some(Action::LateReports(news)));
         Ok(())

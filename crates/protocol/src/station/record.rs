@@ -27,6 +27,10 @@ const KEPT_HOURS: usize = 400 * 24;
 const DRIFT_PARTS: u64 = 5000;
 /// Reports that too few witnesses have saved are sent again after so many epochs.
 const RESEND_EPOCHS: u64 = 6;
+/// A reach that has been served for so many epochs is having more than a turn (L3).
+const TURN_EPOCHS: u64 = 6;
+/// An entry waits so long at most for the turns to end. By then the record may nearly fill a message.
+const PATIENCE_MS: u64 = 5 * 60_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -79,6 +83,17 @@ impl Record {
 
     pub fn has_any_before(&self, end: Epoch) -> bool {
         self.oldest().is_some_and(|it| it < end)
+    }
+
+    /// Each message costs an overloaded witness a question, a write and an answer. So in a turn that began with
+    /// this epoch, the record goes only if it is overdue.
+    pub fn waits(&self, view: View, turn_from: Epoch) -> bool {
+        turn_from > 0 && view.epoch() < turn_from + TURN_EPOCHS && !self.is_overdue(view)
+    }
+
+    pub fn is_overdue(&self, view: View) -> bool {
+        let due_ms = |epoch| view.known.rosters.schedule().tick_ms(epoch) + PATIENCE_MS;
+        self.oldest().is_some_and(|it| due_ms(it) <= view.now.unix_ms)
     }
 
     pub fn oldest(&self) -> Option<Epoch> {

@@ -218,6 +218,19 @@ impl Clocks {
         }
     }
 
+    /// T3: the peer's clock showed this some time ago. No question dates that, so it rules nothing out (A1, A9).
+    pub fn on_notice(&mut self, now: Now, from: &NodeKey, unix_ms: u64) {
+        if let Some(peer) = self.peers.get_mut(from) {
+            peer.at_least = Some(Claim { unix_ms, ..now });
+        }
+    }
+
+    /// T3: whether this witness last found the station's clock neither ahead nor slow.
+    pub fn is_borne_out_by(&self, now: Now, witness: &NodeKey) -> bool {
+        let peer = self.peers.get(witness);
+        peer.is_some_and(|it| it.at_most.is_none() && !self.finds_it_slow(now, it))
+    }
+
     fn finds_it_slow(&self, now: Now, witness: &Claims) -> bool {
         let limit_ms = now.unix_ms.saturating_add(MAX_LAG_PERIODS * self.period_ms);
         witness.at_least.is_some_and(|it| carried(it, now) > limit_ms)

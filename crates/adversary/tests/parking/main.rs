@@ -1,13 +1,16 @@
 //! A parked reach is silent and loses nothing, and one witness parks nothing at the others (L2, L3).
 #![cfg(test)]
 
+mod restarts;
+mod waking;
+
 use std::ops::Range;
 use std::rc::Rc;
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Disk, NodeId, Plan, Role, World};
 use basin_protocol::signing::Topic;
-use basin_protocol::wire::{Message, ToWitness};
+use basin_protocol::wire::{Message, ToWitness, Woken};
 use basin_reading::{Epoch, Outcome};
 
 /// Of seven stations, three may lie.
@@ -23,7 +26,7 @@ fn set_gauges(world: &mut World, stations: Range<NodeId>, level_mm: i32) {
     stations.for_each(|id| world.set_gauge(id, move |_| Some(level_mm)));
 }
 
-/// As a driver does it: just before a tick, and at one.
+/// As a driver does it, just before a tick.
 fn park(world: &mut World, witnesses: &[NodeId]) {
     let schedule = world.charter.schedule;
     world.run_to_ms(schedule.deadline_ms(world.epoch()) - schedule.period_ms / 8);
@@ -31,10 +34,19 @@ fn park(world: &mut World, witnesses: &[NodeId]) {
     world.run_to_ms(schedule.deadline_ms(world.epoch()));
 }
 
+/// As a driver does it, ahead of a tick. Returns the first epoch, at its tick.
 fn wake(world: &mut World, witnesses: &[NodeId]) -> Epoch {
-    world.run_to_ms(world.charter.schedule.deadline_ms(world.epoch()));
+    let first = wake_ahead(world, witnesses);
+    world.run_to_ms(world.charter.schedule.tick_ms(first));
+    first
+}
+
+fn wake_ahead(world: &mut World, witnesses: &[NodeId]) -> Epoch {
+    let (schedule, lead_ms) = (world.charter.schedule, 3 * world.plan.period_ms / 5);
+    let first = schedule.epoch_at(world.now_ms() + lead_ms) + 1;
+    world.run_to_ms(schedule.tick_ms(first) - lead_ms);
     world.set_parked(witnesses, false);
-    world.epoch()
+    first
 }
 
 fn is_on_time(world: &World, epoch: Epoch) -> bool {
@@ -69,22 +81,6 @@ fn l2_a_parked_reach_sends_nothing_and_each_turn_is_on_time_and_closes_the_gap_a
 }
 
 #[test]
-fn l2_a_parked_station_keeps_its_crest_and_sends_it_in_its_turn() {
-    let (mut world, witnesses) = calm_world();
-    park(&mut world, &witnesses);
-    let crest = world.epoch() + 9;
-    world.set_gauge(0, move |epoch| Some(if epoch == crest { 1200 } else { 1000 }));
-    let late = world.tap(|_, message| match message {
-        Message::LateReports(late) => Some(late.reports),
-        _ => None,
-    });
-    world.run_epochs(18);
-    wake(&mut world, &witnesses);
-    world.run_epochs(2);
-    assert!(late.take().concat().iter().any(|(epoch, it)| (*epoch, it.level_mm) == (crest, 1200)));
-}
-
-#[test]
 fn l2_one_witness_silences_a_station_only_towards_itself() {
     let (mut world, witnesses) = calm_world();
     park(&mut world, &witnesses[..1]);
@@ -107,7 +103,9 @@ fn l2_a_station_gives_no_share_while_too_few_witnesses_serve_to_warn_it() {
         for (witness, station) in
             witnesses[..2].iter().flat_map(|it| (0..7).map(move |id| (*it, id)))
         {
-            world.inject(witness, station, Message::Parked { is_parked, number }.encode());
+            let woken = Woken { number, first_epoch: 0, clock_ms: world.now_ms(), word: None };
+            let notice = if is_parked { Message::Parked { number } } else { Message::Woken(woken) };
+            world.inject(witness, station, notice.encode());
         }
     };
     let is_a_share = move |it: &Message| {
@@ -132,7 +130,7 @@ fn l2_a_reach_resumes_when_its_witnesses_restart_or_their_notices_are_lost() {
         let (mut world, witnesses) = calm_world();
         park(&mut world, &witnesses);
         world.run_epochs(8);
-        world.lose(|_, it| matches!(it, Message::Parked { .. }));
+        world.lose(|_, it| matches!(it, Message::Parked { .. } | Message::Woken(_)));
         match restarts {
             true => witnesses.iter().for_each(|id| world.restart(*id)),
             false => _ = wake(&mut world, &witnesses),
