@@ -17,6 +17,7 @@
 //!    [`Setup::pinned_mark`]. It writes the copy once the value is durable, and before it sends.
 //!    After an [`Action::SyncMark`] it syncs the copy too, and stops if it cannot. Any other failure of the copy is a warning.
 //! 7. Urgent messages go ahead of bulk ones, and bulk ones wait while the machine [gives way](Machine::gives_way).
+//!    [`Event::Backlog`] waits as a bulk message does, behind the epochs of every reach that shares the processor.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -45,6 +46,11 @@ pub trait Machine {
 
     /// The Unix time of the next [`Event::Wake`]. A driver asks again after every event.
     fn wake_at_ms(&self) -> u64;
+
+    /// The Unix time from which it has work for an [`Event::Backlog`]. A driver asks again after every event.
+    fn backlog_at_ms(&self) -> Option<u64> {
+        None
+    }
 
     /// B1: whether the open epoch is still unsigned, so that a station must stay in reach. A driver asks
     /// again after every event.
@@ -131,6 +137,8 @@ pub struct Setup {
 pub enum Event {
     /// The time from [`Machine::wake_at_ms`] has come. An early or extra wake is harmless.
     Wake,
+    /// The time from [`Machine::backlog_at_ms`] has come, and the processor has room for work that can wait (L1).
+    Backlog,
     /// The answer to [`Action::Sample`]. A dead sensor gives no event.
     Sample { epoch: Epoch, level_mm: i32 },
     /// The answer to [`Action::Score`].

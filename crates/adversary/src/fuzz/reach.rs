@@ -299,6 +299,10 @@ impl Machine for Scrambler {
         actions
     }
 
+    fn backlog_at_ms(&self) -> Option<u64> {
+        self.inner.backlog_at_ms()
+    }
+
     fn wake_at_ms(&self) -> u64 {
         self.posted.keys().copied().take(1).fold(self.inner.wake_at_ms(), u64::min)
     }

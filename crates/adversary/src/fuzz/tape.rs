@@ -105,6 +105,10 @@ impl Machine for Recorder {
         self.node.handle(now, event, ledger)
     }
 
+    fn backlog_at_ms(&self) -> Option<u64> {
+        self.node.backlog_at_ms()
+    }
+
     fn wake_at_ms(&self) -> u64 {
         self.node.wake_at_ms()
     }

@@ -179,6 +179,10 @@ impl Machine for Liar {
         actions
     }
 
+    fn backlog_at_ms(&self) -> Option<u64> {
+        self.plot.honest_self.backlog_at_ms()
+    }
+
     fn wake_at_ms(&self) -> u64 {
         self.plot.honest_self.wake_at_ms().min(self.plot.wake_at_ms())
     }

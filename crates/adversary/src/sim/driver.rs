@@ -118,10 +118,18 @@ impl World {
     }
 
     fn wake(&mut self, id: NodeId) {
+        let now_ms = self.nodes[id].clock_ms(self.now_us);
         let Some(process) = &mut self.nodes[id].process else { return };
         if process.wake_us == Some(self.now_us) {
             process.wake_us = None;
-            self.handle(id, Event::Wake);
+            let (machine, due) = (&process.machine, |it| it <= now_ms);
+            let has_a_backlog = machine.backlog_at_ms().is_some_and(due);
+            if !has_a_backlog || due(machine.wake_at_ms()) {
+                self.handle(id, Event::Wake);
+            }
+            if has_a_backlog {
+                self.handle(id, Event::Backlog);
+            }
         }
     }
 
@@ -129,7 +137,12 @@ impl World {
     pub(super) fn set_alarm(&mut self, id: NodeId, earliest_us: u64) {
         let node = &mut self.nodes[id];
         let Some(process) = &mut node.process else { return };
-        let true_ms = process.machine.wake_at_ms().saturating_add_signed(-node.clock_offset_ms);
+        let backlog_ms = process.machine.backlog_at_ms().unwrap_or(u64::MAX);
+        let true_ms = process
+            .machine
+            .wake_at_ms()
+            .min(backlog_ms)
+            .saturating_add_signed(-node.clock_offset_ms);
         let at_us = true_ms.saturating_mul(US_PER_MS).max(earliest_us);
         if process.wake_us != Some(at_us) {
             process.wake_us = Some(at_us);
@@ -153,7 +166,8 @@ impl World {
             return backlog.push(event);
         }
         // A machine that asks to be woken in the past must not stop time.
-        let earliest_us = self.now_us + if matches!(event, Event::Wake) { US_PER_MS } else { 0 };
+        let is_a_timer = matches!(event, Event::Wake | Event::Backlog);
+        let earliest_us = self.now_us + if is_a_timer { US_PER_MS } else { 0 };
         let mut events = VecDeque::from([event]);
         while let Some(event) = events.pop_front() {
             self.overhear_arrival(id, &event);
