@@ -38,7 +38,8 @@ pub use kept_rosters::{KeptRosters, rosters_on_disk};
 pub use present::since_boot;
 pub use reports::{Finding, RECENT_REPORT_EPOCHS, ReportCursor, ReportFiles, SPARE_REPORT_EPOCHS};
 pub use store::{
-    Conflict, MissedRun, Pages, Store, StoreError, read_all_that_can_be, snapshot, upgrade_format,
+    Conflict, MissedRun, Pages, Runs, Store, StoreError, read_all_that_can_be, snapshot,
+    upgrade_format,
 };
 
 /// Unix time, by which epochs open and close.

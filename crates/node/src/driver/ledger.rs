@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use basin_archive::{Archive, MissedRun};
+use basin_archive::{Archive, MissedRun, Runs};
 use basin_protocol::Ledger;
 use basin_protocol::machine::Damage;
 use basin_reading::{Epoch, NodeKey, Outcome, SignedPage};
@@ -16,6 +16,9 @@ use crate::store::Write;
 pub struct Unrecorded {
     /// `None` is a `missed` that a page has disproved.
     outcomes: BTreeMap<Epoch, Option<Outcome>>,
+    /// The same epochs as runs, since an outage is closed in tens of thousands, and no search may step through those.
+    filled: Runs,
+    disproved: Runs,
     missed: Vec<MissedRun>,
     pages: Vec<SignedPage>,
 }
@@ -47,7 +50,11 @@ impl Unrecorded {
                 }
                 _ => false,
             };
-            self.outcomes.extend(is_taken.then_some((epoch, Some(outcome))));
+            if is_taken {
+                self.outcomes.insert(epoch, Some(outcome));
+                self.filled.insert(epoch..=epoch);
+                self.disproved.remove(epoch);
+            }
         }
     }
 
@@ -57,7 +64,11 @@ impl Unrecorded {
             let held = page.epochs().zip(ledger.outcomes(page.epochs()));
             let disproved =
                 held.filter(|&(epoch, it)| it == Some(Outcome::Missed) && page.has_reading(epoch));
-            self.outcomes.extend(disproved.map(|(epoch, _)| (epoch, None)));
+            for (epoch, _) in disproved {
+                self.outcomes.insert(epoch, None);
+                self.filled.remove(epoch);
+                self.disproved.insert(epoch..=epoch);
+            }
             self.pages.push(signed.clone());
         }
     }
@@ -74,20 +85,18 @@ impl Overlay<'_> {
         held.map(|(epoch, held)| *self.new.outcomes.get(&epoch).unwrap_or(&held)).collect()
     }
 
-    /// The newest epoch of the range that has an outcome, or that lacks one. `find` asks the archive the same.
-    fn newest_that(
+    /// The newest epoch of the range that lacks an outcome. `find` asks the archive the same.
+    fn newest_lacking(
         &self,
-        has_one: bool,
         epochs: RangeInclusive<Epoch>,
         find: fn(&Archive, RangeInclusive<Epoch>) -> Option<Epoch>,
     ) -> Option<Epoch> {
-        let before = |epoch: &Epoch| find(self.archive, *epochs.start()..=epoch.checked_sub(1)?);
-        let unchanged = std::iter::successors(find(self.archive, epochs.clone()), before)
-            .find(|epoch| !self.new.outcomes.contains_key(epoch));
-        let changes = self.new.outcomes.range(..=epochs.end()).rev();
-        let changed =
-            changes.take_while(|it| it.0 >= epochs.start()).find(|it| it.1.is_some() == has_one);
-        unchanged.max(changed.map(|it| *it.0))
+        let (first, mut gap) = (*epochs.start(), find(self.archive, epochs.clone()));
+        while let Some(filled) = gap.filter(|it| self.new.filled.contains(*it)) {
+            let before = self.new.filled.greatest_absent(first..=filled);
+            gap = before.and_then(|last| find(self.archive, first..=last));
+        }
+        gap.max(self.new.disproved.greatest(epochs))
     }
 
     fn new_page(&self, epoch: Epoch) -> Option<&SignedPage> {
@@ -101,15 +110,18 @@ impl Ledger for Overlay<'_> {
     }
 
     fn newest(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
-        self.newest_that(true, epochs, Archive::newest)
+        let up_to = |last| self.archive.newest(*epochs.start()..=last);
+        let held = std::iter::successors(up_to(*epochs.end()), |it| up_to(it.checked_sub(1)?))
+            .find(|it| !self.new.disproved.contains(*it));
+        held.max(self.new.filled.greatest(epochs))
     }
 
     fn newest_gap(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
-        self.newest_that(false, epochs, Archive::newest_gap)
+        self.newest_lacking(epochs, Archive::newest_gap)
     }
 
     fn newest_owed(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
-        let up_to = |last| self.newest_that(false, *epochs.start()..=last, Archive::newest_owed);
+        let up_to = |last| self.newest_lacking(*epochs.start()..=last, Archive::newest_owed);
         let before = |gap: &Epoch| (epochs.start() < gap).then(|| up_to(gap - 1))?;
         std::iter::successors(up_to(*epochs.end()), before)
             .find(|gap| self.new_page(*gap).is_none_or(|it| !it.page.undecided.contains(gap)))
