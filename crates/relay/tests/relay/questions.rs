@@ -8,12 +8,12 @@ use axum::middleware::map_request;
 use basin_archive::lock;
 use basin_node::CharterFile;
 use basin_protocol::roster::Rosters;
-use basin_reading::{Member, Roster, Schedule};
+use basin_reading::{Member, Page, Roster, Schedule};
 use basin_server::Limits;
 use tokio::time::sleep;
 
 use crate::reports::{reports, until_holding};
-use crate::rig::{Group, Node, Rig, eventually};
+use crate::rig::{Group, Node, Rig, RunningRelay, eventually};
 
 const PERIOD_MS: u64 = 200;
 
@@ -25,14 +25,19 @@ impl Asked {
     fn watch(&self, node: &mut Node) {
         let asked = self.clone();
         let note = move |request: Request| {
-            lock(&asked.0).push(request.uri().path().into());
+            lock(&asked.0).push(request.uri().to_string());
             std::future::ready(request)
         };
         node.serve_with(Limits::node(1), |server| server.wrap(|it| it.layer(map_request(note))));
     }
 
     fn times(&self, end: &str) -> usize {
-        lock(&self.0).iter().filter(|it| it.ends_with(end)).count()
+        let paths = lock(&self.0);
+        paths.iter().filter(|it| it.split('?').next().unwrap().ends_with(end)).count()
+    }
+
+    fn times_with(&self, part: &str) -> usize {
+        lock(&self.0).iter().filter(|it| it.contains(part)).count()
     }
 }
 
@@ -80,4 +85,51 @@ async fn it_asks_for_late_reports_only_when_a_witness_has_logged_some() {
     witness.take_late_reports(late.into_iter().map(|it| (epoch, it)).collect());
     eventually("it asks again", async || asked.times("/late") > before).await;
     until_holding(&relay, epoch, 2).await;
+}
+
+/// A relay, and what it asks of its only witness, which has outcomes for so many of 12 windows of epochs and no page.
+async fn after_an_outage(missed_windows: u64) -> (Rig, RunningRelay, Asked) {
+    let (mut rig, asked) = (brisk(12_000), Asked::default());
+    let end = (rig.first_epoch + 1000 * missed_windows).min(rig.group.now());
+    for first in (rig.first_epoch..end).step_by(1000) {
+        let epochs = first..=end.min(first + 1000) - 1;
+        rig.witnesses[0].miss(epochs.clone(), rig.proof_of_missed(epochs));
+    }
+    rig.start(0..1);
+    asked.watch(&mut rig.witnesses[0]);
+    let relay = rig.relay();
+    let is_whole = async || relay.archive.newest_gap(rig.first_epoch..=end - 1).is_none();
+    eventually("it has the outcomes", is_whole).await;
+    (rig, relay, asked)
+}
+
+#[tokio::test]
+async fn it_asks_for_no_old_page_beyond_a_witnesss_newest_and_gets_them_once_they_are_signed() {
+    let (rig, relay, asked) = after_an_outage(12).await;
+    let oldest = format!("/pages?from={}&", rig.first_epoch);
+    assert_eq!(asked.times_with(&oldest), 0, "questions for the oldest page");
+    let oldest = format!("/epochs?from={}&", rig.first_epoch);
+    assert_eq!(asked.times_with(&oldest), 0, "questions for its readings");
+
+    let epochs = rig.first_epoch..rig.first_epoch + 2 * Page::EPOCHS;
+    let history = rig.group.history(epochs.clone(), &Vec::from_iter(epochs));
+    rig.witnesses[0].hold(&history);
+    relay.until_holding_all(&history).await;
+}
+
+#[tokio::test]
+async fn while_nothing_is_settled_it_asks_no_more_often_for_a_long_gap_than_for_a_short_one() {
+    let (rig, relay, asked) = after_an_outage(1).await;
+    let (first, pause) = (rig.first_epoch + 1000, Duration::from_secs(5));
+    let sweeps = || asked.times_with(&format!("/missed?from={first}&"));
+    // The first sweep has brought news, and the second finds none.
+    eventually("it sweeps again", async || sweeps() >= 2).await;
+    let before = sweeps();
+    sleep(pause + pause / 4).await;
+    assert_eq!(sweeps(), before);
+
+    let epochs = first..=rig.group.now() - 1;
+    let readings = rig.group.readings([first, *epochs.end()].into_iter());
+    rig.witnesses[0].record(&readings);
+    relay.until_holding(readings[0]).await;
 }
