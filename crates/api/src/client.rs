@@ -48,9 +48,6 @@ struct HeadRoom {
 const HEAD_OF_BASIN: HeadRoom = HeadRoom { bytes: 16 * 1024, headers: None };
 /// A gateway may add any number of cookies and policies.
 const HEAD_OF_OTHERS: HeadRoom = HeadRoom { bytes: 1024 * 1024, headers: Some(4096) };
-/// Each takes a file descriptor, and a relay that starts has several questions for every reach.
-/// All of them may stay open when idle: each one that is closed holds a port for a minute, and ports run out.
-const REQUESTS_PER_SERVER: usize = 256;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -101,7 +98,20 @@ pub struct Client {
     https: Arc<OnceLock<legacy::Client<HttpsConnector<Tcp>, Full<Bytes>>>>,
     timeout: Duration,
     head: HeadRoom,
-    turns: Arc<Mutex<BTreeMap<String, Arc<Semaphore>>>>,
+    turns: Arc<Mutex<Turns>>,
+}
+
+/// Each server has turns of its own, so that one that never answers holds up no request to another.
+struct Turns {
+    per_server: usize,
+    servers: BTreeMap<String, Arc<Semaphore>>,
+}
+
+impl Turns {
+    fn of(&mut self, server: &str) -> Arc<Semaphore> {
+        let first = || Semaphore::new(self.per_server).into();
+        self.servers.entry(server.into()).or_insert_with(first).clone()
+    }
 }
 
 /// Where a server has the rosters that follow this one.
@@ -111,6 +121,10 @@ pub fn rosters_path(known: &Roster) -> String {
 }
 
 impl Client {
+    /// Each takes a file descriptor, and a relay that starts has several questions for every reach.
+    /// All of them may stay open when idle: each one that is closed holds a port for a minute, and ports run out.
+    pub const MOST_REQUESTS_PER_SERVER: usize = 256;
+
     /// `timeout` covers a whole request, or the opening of a stream, but not the first lookup of a name.
     pub fn new(timeout: Duration) -> Self {
         Self::with_room(timeout, HEAD_OF_BASIN)
@@ -122,8 +136,17 @@ impl Client {
     }
 
     fn with_room(timeout: Duration, head: HeadRoom) -> Self {
-        let (https, turns) = Default::default();
+        let turns = Turns { per_server: Self::MOST_REQUESTS_PER_SERVER, servers: BTreeMap::new() };
+        let (https, turns) = (Arc::default(), Mutex::new(turns).into());
         Self { http: pooled(tcp(timeout), head), https, timeout, head, turns }
+    }
+
+    /// From now on it and its clones have at most so many requests under way at each server.
+    pub fn limit_requests(&self, per_server: usize) {
+        let mut turns = lock(&self.turns);
+        if turns.per_server != per_server {
+            *turns = Turns { per_server, servers: BTreeMap::new() };
+        }
     }
 
     /// The answer, whatever its status.
@@ -210,8 +233,7 @@ impl Client {
         server: &str,
         ask: impl Future<Output = Result<T, ClientError>>,
     ) -> Result<T, ClientError> {
-        let first = || Semaphore::new(REQUESTS_PER_SERVER).into();
-        let turns = lock(&self.turns).entry(server.into()).or_insert_with(first).clone();
+        let turns = lock(&self.turns).of(server);
         let exchange = async {
             let _turn = turns.acquire().await;
             ask.await
@@ -305,7 +327,7 @@ fn pooled<C: Connect + Clone>(connector: C, head: HeadRoom) -> legacy::Client<C,
     builder
         .pool_timer(TokioTimer::new())
         .pool_idle_timeout(IDLE_TIMEOUT)
-        .pool_max_idle_per_host(REQUESTS_PER_SERVER)
+        .pool_max_idle_per_host(Client::MOST_REQUESTS_PER_SERVER)
         .http1_max_buf_size(head.bytes)
         .build(connector)
 }

@@ -21,8 +21,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::low_level::pipe;
 
+pub use self::limits::Allowance;
 pub(crate) use self::limits::allowed_cores;
-pub use self::limits::control_groups;
 pub use self::logging::{flush_log, note, start_logging};
 pub(crate) use self::original::exit_if_a_copy;
 pub use self::stop_log::StopLog;

@@ -2,14 +2,17 @@
 //!
 //! Following comes first, since without it there is nothing to serve.
 
+use std::env;
 use std::num::NonZeroU32;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
 use std::process::Command;
-use std::{env, fs};
 
+use basin_api::client::Client;
+use basin_node::Allowance;
 use basin_server::{Limits, STACK_BYTES};
 use rlimit::Resource;
+
+use crate::sweep::WINDOWS_AT_ONCE;
 
 const MIB: usize = 1 << 20;
 const MAX_CORES: usize = 4;
@@ -23,57 +26,87 @@ const LEAST_CLIENT_BYTES: usize = 4 * MIB;
 const MAX_DISK_THREADS: usize = 128;
 const LEAST_DISK_THREADS: usize = 8;
 
-const MAX_OPEN_FILES: u64 = 128 * 1024;
-/// For each source, besides its stream: a question about the present, and the requests for one window.
-const REQUESTS_PER_SOURCE: usize = 4;
+const MAX_OPEN_FILES: usize = 128 * 1024;
+/// The listener, the runtimes, the log and lookups of names.
+const BASE_FILES: usize = 48;
+/// A file and its directory.
+const FILES_PER_WRITE: usize = 2;
+/// A request that dials may get another's connection first, and its own then stays open too.
+const FILES_PER_REQUEST: usize = 2;
+/// A connection's buffers and state.
+const REQUEST_BYTES: usize = 48 * 1024;
+/// So many questions has a relay that starts, for each reach and source.
+const REQUESTS_PER_STREAM: usize = 8;
+/// History takes three for each window, and must leave some for the newest epochs.
+const LEAST_REQUESTS_PER_SERVER: usize = 3 * WINDOWS_AT_ONCE + 4;
 
 #[derive(Clone, Copy)]
 pub struct Budget {
-    pub memory_bytes: usize,
+    allowed: Allowance,
     /// For each kind of work.
     pub cores: usize,
+}
+
+/// What a relay follows.
+#[derive(Clone, Copy)]
+pub struct Following {
+    pub reaches: usize,
+    /// One for each reach at each of its sources.
+    pub streams: usize,
+    /// The witnesses and peers that those come from.
+    pub servers: usize,
 }
 
 impl Budget {
     /// The least of the setting and of every limit that the system puts on this process.
     pub fn new(memory_mib: Option<NonZeroU32>) -> Self {
-        let setting = memory_mib.map(|it| u64::from(it.get()) << 20);
-        let rlimits = [Resource::DATA, Resource::AS].map(|it| it.get_soft().ok());
-        let limits = [setting, system_limit(Path::new("/"))].into_iter().chain(rlimits).flatten();
-        let memory_bytes = limits.filter_map(|it| it.try_into().ok()).min().unwrap_or(usize::MAX);
+        rlimit::increase_nofile_limit(MAX_OPEN_FILES as u64).ok();
+        let Allowance { files, memory_bytes } = Allowance::of_this_process();
+        let setting = memory_mib.map_or(usize::MAX, |it| (it.get() as usize).saturating_mul(MIB));
+        let allowed =
+            Allowance { files: files.min(MAX_OPEN_FILES), memory_bytes: memory_bytes.min(setting) };
         let cores = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_CORES);
-        Self { memory_bytes, cores }
+        Self { allowed, cores }
     }
 
     pub fn disk_threads(self) -> usize {
-        (self.memory_bytes / 16 / STACK_BYTES).clamp(LEAST_DISK_THREADS, MAX_DISK_THREADS)
+        let Allowance { files, memory_bytes } = self.allowed;
+        let room = (memory_bytes / 16 / STACK_BYTES).min(files / 16 / FILES_PER_WRITE);
+        room.clamp(LEAST_DISK_THREADS, MAX_DISK_THREADS)
     }
 
-    /// What is left for clients, if the relay follows so many streams of so many reaches.
-    pub fn limits(self, reaches: usize, sources: usize) -> std::io::Result<Limits> {
-        let files = rlimit::increase_nofile_limit(MAX_OPEN_FILES)?.min(MAX_OPEN_FILES) as usize;
-        // Many sources are one witness, which gets only so many requests at once.
-        let requests = (sources * REQUESTS_PER_SOURCE).min(sources.max(files / 4));
-        let spare_files = (files - files / 16).saturating_sub(sources + requests + Limits::WAITING);
-        let least_files = Limits::node(1).connections;
-        if spare_files < least_files {
-            tracing::warn!(files, sources, "too few file descriptors: raise the limit (ulimit -n)");
-        }
+    /// The relay's own requests get a quarter of the files and a sixteenth of the memory, if they can use that.
+    pub fn requests_per_server(self, Following { streams, servers, .. }: Following) -> usize {
+        let Allowance { files, memory_bytes } = self.allowed;
+        let room = (files / 4 / FILES_PER_REQUEST).min(memory_bytes / 16 / REQUEST_BYTES);
+        let each = room.min(streams * REQUESTS_PER_STREAM) / servers.max(1);
+        each.clamp(LEAST_REQUESTS_PER_SERVER, Client::MOST_REQUESTS_PER_SERVER)
+    }
+
+    /// What is left for clients.
+    pub fn limits(self, following @ Following { reaches, streams, servers }: Following) -> Limits {
+        let Allowance { files, memory_bytes } = self.allowed;
+        let requests = servers * self.requests_per_server(following);
+        let own_files = BASE_FILES
+            + self.disk_threads() * FILES_PER_WRITE
+            + streams
+            + requests * FILES_PER_REQUEST;
         let threads = 4 * self.cores + self.disk_threads();
-        let own_bytes = BASE_BYTES + threads * STACK_BYTES + reaches * REACH_BYTES;
+        let own_bytes =
+            BASE_BYTES + threads * STACK_BYTES + reaches * REACH_BYTES + requests * REQUEST_BYTES;
         let (memory_mib, needed_mib) =
-            (self.memory_bytes / MIB, (own_bytes + LEAST_CLIENT_BYTES).div_ceil(MIB));
+            (memory_bytes / MIB, (own_bytes + LEAST_CLIENT_BYTES).div_ceil(MIB));
         if memory_mib < needed_mib {
             tracing::warn!(memory_mib, needed_mib, reaches, "too little memory: raise the limit");
         }
         let limits = Limits {
-            connections: spare_files.max(least_files),
+            connections: self.allowed.connections(own_files, Limits::node(1).connections),
             bytes_per_second: None,
-            memory_bytes: self.memory_bytes.saturating_sub(own_bytes).max(LEAST_CLIENT_BYTES),
+            memory_bytes: memory_bytes.saturating_sub(own_bytes).max(LEAST_CLIENT_BYTES),
         };
         let (streams, requests) = (limits.streams(), limits.requests());
         tracing::info!(memory_mib, files, streams, requests, "room for clients");
-        Ok(limits)
+        limits
     }
 }
 
@@ -88,38 +121,21 @@ pub fn restart_if_address_space_is_limited() -> std::io::Result<()> {
     Err(command.arg0(args.next().unwrap_or_default()).args(args).env(ARENAS, "1").exec())
 }
 
-/// The machine's memory, or less if this process's control group or one above it says so.
-fn system_limit(root: &Path) -> Option<u64> {
-    let read = |path: &Path| fs::read_to_string(path).unwrap_or_default();
-    let meminfo = read(&root.join("proc/meminfo"));
-    let total_kib = meminfo.split_whitespace().skip_while(|it| *it != "MemTotal:").nth(1);
-    let mut limits = Vec::from_iter(total_kib.and_then(|it| Some(it.parse::<u64>().ok()? << 10)));
-    for group in basin_node::control_groups(root, "memory") {
-        let files = ["memory.max", "memory.limit_in_bytes"].map(|it| read(&group.join(it)));
-        limits.extend(files.iter().filter_map(|it| it.trim().parse::<u64>().ok()));
-    }
-    limits.into_iter().min()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn the_least_limit_of_the_machine_and_of_all_groups_above_the_process_counts() {
-        let root = tempfile::TempDir::new().unwrap();
-        let limit_after = |path: &str, text: &str| {
-            let path = root.path().join(path);
-            fs::create_dir_all(path.parent().unwrap()).unwrap();
-            fs::write(path, text).unwrap();
-            system_limit(root.path())
-        };
-        assert_eq!(limit_after("proc/self/cgroup", "4:memory:/old\n0::/slice/relay\n"), None);
-        assert_eq!(limit_after("proc/meminfo", "MemTotal:   8 kB\nMemFree: 1 kB\n"), Some(8192));
-        assert_eq!(limit_after("sys/fs/cgroup/slice/relay/memory.max", "max\n"), Some(8192));
-        assert_eq!(limit_after("sys/fs/cgroup/slice/other/memory.max", "10\n"), Some(8192));
-        assert_eq!(limit_after("sys/fs/cgroup/slice/memory.max", "5000\n"), Some(5000));
-        let old = "sys/fs/cgroup/memory/old/memory.limit_in_bytes";
-        assert_eq!(limit_after(old, "4000\n"), Some(4000));
+    fn the_relays_requests_and_its_clients_together_fit_its_files_and_memory() {
+        let following = Following { reaches: 32, streams: 6 * 32, servers: 6 };
+        for (files, mib) in [(1024, 4096), (65_536, 64), (1024, 64), (65_536, 4096)] {
+            let budget = Budget { allowed: Allowance { files, memory_bytes: mib * MIB }, cores: 4 };
+            let (requests, limits) =
+                (6 * budget.requests_per_server(following), budget.limits(following));
+            let sockets = following.streams + 2 * requests + limits.connections + Limits::WAITING;
+            assert!(sockets + budget.disk_threads() < files, "{sockets} of {files} files");
+            assert!(32 * REACH_BYTES + requests * REQUEST_BYTES + limits.memory_bytes < mib * MIB);
+            assert_eq!(requests == 6 * Client::MOST_REQUESTS_PER_SERVER, files > 1024 && mib > 64);
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! Starting and stopping a relay.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,13 +13,13 @@ use basin_node::config::opener::{LOOK_FOR_REACHES_EVERY, Opener};
 use basin_node::{AddressBook, Upkeep};
 use basin_reading::warning::Warning;
 use basin_residents::{AlertMemory, Residents};
-use basin_server::{Request, Server};
+use basin_server::{Limits, Request, Server};
 use futures_util::{Stream, StreamExt, stream};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use crate::budget::Budget;
+use crate::budget::{Budget, Following};
 use crate::reach::{Reach, Services};
 use crate::report_gaps::copy_floods;
 use crate::stages::Stages;
@@ -156,10 +156,12 @@ impl Relay {
         let (mut following, mut alerting, mut serving) =
             (JoinSet::new(), JoinSet::new(), JoinSet::new());
         let mut peering = JoinSet::new();
+        let limits = self.share_out_the_budget();
         self.follow_from(0, &mut following);
         self.follow_peers_from(0, &mut peering);
         following.spawn(self.stages.memory.keep_saving());
-        let (server, (successors, next)) = (self.server(&mut alerting)?, mpsc::unbounded_channel());
+        let (server, (successors, next)) =
+            (self.server(limits, &mut alerting)?, mpsc::unbounded_channel());
         serving.spawn(server.serve_with_successors(self.listener.try_clone()?, next));
         loop {
             let (known, peers) = (self.reaches.len(), self.config.peers.clone());
@@ -175,6 +177,7 @@ impl Relay {
             if let Some(Err(error)) = config.map(|it| self.take_in(&it?)) {
                 tracing::warn!("the earlier settings stay: {error}");
             }
+            let limits = self.share_out_the_budget();
             self.follow_from(known, &mut following);
             if peers == self.config.peers {
                 self.follow_peers_from(known, &mut peering);
@@ -184,9 +187,20 @@ impl Relay {
             }
             // Each reach's alerts have one writer, which carries on from the last.
             alerting.shutdown().await;
-            successors.send(self.server(&mut alerting)?).ok();
+            successors.send(self.server(limits, &mut alerting)?).ok();
             tracing::info!(new_reaches = self.reaches.len() - known, "reloaded");
         }
+    }
+
+    /// Limits the relay's own requests, before it follows any more reaches. Returns what that leaves for clients.
+    fn share_out_the_budget(&self) -> Limits {
+        let sources =
+            |(it, _): &(Arc<Reach>, _)| it.sources().into_iter().chain(self.config.peers.clone());
+        let streams = Vec::from_iter(self.reaches.iter().flat_map(sources));
+        let servers = BTreeSet::from_iter(&streams).len();
+        let following = Following { reaches: self.reaches.len(), streams: streams.len(), servers };
+        self.services.client.limit_requests(self.budget.requests_per_server(following));
+        self.budget.limits(following)
     }
 
     fn follow_from(&self, first: usize, tasks: &mut JoinSet<()>) {
@@ -216,13 +230,11 @@ impl Relay {
     }
 
     /// The server of all reaches that are open. It starts the tasks that go by their flood stages.
-    fn server(&mut self, alerting: &mut JoinSet<()>) -> Result<Server, RelayError> {
+    fn server(&mut self, limits: Limits, alerting: &mut JoinSet<()>) -> Result<Server, RelayError> {
         let (config, wrap) = (&self.config, Arc::clone(&self.wrap));
         let reaches = Vec::from_iter(self.reaches.iter().map(|(reach, _)| reach.clone()));
         let wanted =
             BTreeMap::from_iter(reaches.iter().map(|it| (it.archive.reach(), it.wanted.clone())));
-        let sources = reaches.iter().map(|it| it.sources().len() + config.peers.len()).sum();
-        let limits = self.budget.limits(reaches.len(), sources)?;
         let mut server =
             Server::new(self.archives(), limits).for_relay().on_cores(self.budget.cores);
         let left_out = crate::receipts::left_out(&config.pin_dir);

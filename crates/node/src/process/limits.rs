@@ -3,9 +3,66 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use basin_server::Limits;
+use rustix::process::{Resource, getrlimit};
+
+/// What a node has open besides its reaches' files and its clients: its sockets, its log and the writes under way.
+const BASE_FILES: usize = 96;
+/// Its socket, its state and the files that it is writing.
+const FILES_PER_REACH: usize = 5;
+/// However little memory a node has, its relays must be able to follow it.
+const LEAST_CLIENT_BYTES: usize = 16 << 20;
+
+/// The files and the memory that a process may have, from which each role takes all its limits.
+#[derive(Clone, Copy, Debug)]
+pub struct Allowance {
+    pub files: usize,
+    pub memory_bytes: usize,
+}
+
+impl Allowance {
+    pub fn of_this_process() -> Self {
+        let size = |it: Option<u64>| it.and_then(|it| it.try_into().ok()).unwrap_or(usize::MAX);
+        let rlimits = [Resource::Data, Resource::As].map(|it| getrlimit(it).current);
+        let memory = rlimits.into_iter().chain([memory_limit(Path::new("/"))]).flatten().min();
+        Self { files: size(getrlimit(Resource::Nofile).current), memory_bytes: size(memory) }
+    }
+
+    /// How many clients fit beside the process's own files. With room for under `least`, it warns and takes so many.
+    pub fn connections(self, own_files: usize, least: usize) -> usize {
+        let (files, needed) = (self.files, own_files + Limits::WAITING + least);
+        if files < needed {
+            tracing::warn!(files, needed, "too few file descriptors: raise the limit (ulimit -n)");
+        }
+        least + files.saturating_sub(needed)
+    }
+
+    /// For the clients of a station or witness, who must leave it the means to save and to sign.
+    pub fn limits_of_a_node(self, reaches: usize) -> Limits {
+        let (wanted, own_files) = (Limits::node(reaches), BASE_FILES + FILES_PER_REACH * reaches);
+        // Two relays' streams, and their requests.
+        let room = self.connections(own_files, Limits::LOCAL.connections + 3 * reaches);
+        let memory_bytes = (self.memory_bytes / 4).max(LEAST_CLIENT_BYTES);
+        Limits { connections: wanted.connections.min(room), memory_bytes, ..wanted }
+    }
+}
+
+/// The machine's memory, or less if this process's control group or one above it says so.
+fn memory_limit(root: &Path) -> Option<u64> {
+    let read = |path: &Path| fs::read_to_string(path).unwrap_or_default();
+    let meminfo = read(&root.join("proc/meminfo"));
+    let total_kib = meminfo.split_whitespace().skip_while(|it| *it != "MemTotal:").nth(1);
+    let mut limits = Vec::from_iter(total_kib.and_then(|it| Some(it.parse::<u64>().ok()? << 10)));
+    for group in control_groups(root, "memory") {
+        let files = ["memory.max", "memory.limit_in_bytes"].map(|it| read(&group.join(it)));
+        limits.extend(files.iter().filter_map(|it| it.trim().parse::<u64>().ok()));
+    }
+    limits.into_iter().min()
+}
+
 /// The folders of this process's control groups for one controller, and of all groups above them.
 /// `root` is `/` outside tests.
-pub fn control_groups(root: &Path, controller: &str) -> Vec<PathBuf> {
+fn control_groups(root: &Path, controller: &str) -> Vec<PathBuf> {
     let listed = fs::read_to_string(root.join("proc/self/cgroup")).unwrap_or_default();
     let mut folders = Vec::new();
     for line in listed.lines() {
@@ -41,6 +98,24 @@ fn cpu_quota(root: &Path) -> Option<f64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_least_limit_of_the_machine_and_of_all_groups_above_the_process_counts() {
+        let root = tempfile::TempDir::new().unwrap();
+        let limit_after = |path: &str, text: &str| {
+            let path = root.path().join(path);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, text).unwrap();
+            memory_limit(root.path())
+        };
+        assert_eq!(limit_after("proc/self/cgroup", "4:memory:/old\n0::/slice/relay\n"), None);
+        assert_eq!(limit_after("proc/meminfo", "MemTotal:   8 kB\nMemFree: 1 kB\n"), Some(8192));
+        assert_eq!(limit_after("sys/fs/cgroup/slice/relay/memory.max", "max\n"), Some(8192));
+        assert_eq!(limit_after("sys/fs/cgroup/slice/other/memory.max", "10\n"), Some(8192));
+        assert_eq!(limit_after("sys/fs/cgroup/slice/memory.max", "5000\n"), Some(5000));
+        let old = "sys/fs/cgroup/memory/old/memory.limit_in_bytes";
+        assert_eq!(limit_after(old, "4000\n"), Some(4000));
+    }
 
     #[test]
     fn the_least_quota_of_all_groups_above_the_process_counts() {
