@@ -37,6 +37,9 @@ pub struct Allowance {
     pub fade_mm: u32,
     /// Whether the wave may run faster in deeper water.
     pub quickens: bool,
+    /// Whether reports that are far too high and those that are far too low count together. That convicts
+    /// nobody, since two sound gauges may each have glitches, but a gauge must pass it to be called sound.
+    pub adds_up_the_wild: bool,
 }
 
 impl Allowance {
@@ -91,8 +94,12 @@ impl Curve {
     /// For two gauges that are not apart: whether a lag fits that leaves a median's worth to compare.
     pub fn is_seen_to_follow(&self, other: &Self, allowance: Allowance) -> bool {
         let longest = self.reports.len().min(other.reports.len()).checked_sub(BLOCK / 2 + 1);
-        longest.map(|epochs| epochs as u64).is_some_and(|epochs| {
-            epochs >= LONGEST_EPOCHS
+        // Reports that are wild on both sides cancel out in the medians, but widen the range.
+        let is_wider =
+            self.lately.width_mm() > other.lately.width_mm().saturating_add(WILD_MM as u32);
+        let allowance = Allowance { adds_up_the_wild: true, ..allowance };
+        longest.map(|epochs| LONGEST_EPOCHS.min(epochs as u64)).is_some_and(|epochs| {
+            (epochs == LONGEST_EPOCHS && !is_wider)
                 || self.apart_within_mm(other, allowance, Lags::up_to(epochs)) == 0
         })
     }
@@ -152,8 +159,13 @@ impl Curve {
                 }
             }
         }
-        let beyond = overs.iter().zip(&unders).map(|(over, under)| *over.max(under)).collect();
-        let wild_mm = reached_by_over(WILD_REPORTS, beyond);
+        let beyond =
+            Vec::from_iter(overs.iter().zip(&unders).map(|(over, under)| *over.max(under)));
+        let lately_mm = allowance.adds_up_the_wild.then(|| {
+            let compared = beyond.iter().copied().filter(|it| *it > -i64::from(i32::MAX) / 2);
+            reached_by_over(BLOCK / 2, compared.take(BLOCK).collect())
+        });
+        let wild_mm = reached_by_over(WILD_REPORTS, beyond).max(lately_mm.unwrap_or(0));
         (wild_mm > WILD_MM).then_some(wild_mm.unsigned_abs())
     }
 

@@ -26,10 +26,10 @@ use super::curve::{Allowance, Curve};
 
 /// Any two sound gauges are near. Each may wander 30 mm either way, which is four times that in
 /// their difference.
-const NEAR: Allowance = Allowance { error_mm: 120, fade_mm: 100, quickens: true };
+const NEAR: Allowance =
+    Allowance { error_mm: 120, fade_mm: 100, quickens: true, adds_up_the_wild: false };
 /// A sound gauge is close to at least one other.
-const CLOSE: Allowance =
-    Allowance { error_mm: Score::MAX_OFF_MM as u32, fade_mm: 0, quickens: true };
+const CLOSE: Allowance = Allowance { error_mm: Score::MAX_OFF_MM as u32, fade_mm: 0, ..NEAR };
 const STEADY: Allowance = Allowance { quickens: false, ..CLOSE };
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -391,3 +391,15 @@ fn liars_can_neither_accuse_nor_acquit() {
     assert_eq!(agreed(&bad, 16, &good).unwrap(), bad);
     assert_eq!(agreed(&good, 1, &bad), None);
 }
+
+#[test]
+fn a_gauge_that_is_far_off_on_both_sides_is_never_sound() {
+    for (epochs, wild_from, run) in
+        [(SPAN, 0, 1), (SPAN, 0, 2), (110, 0, 1), (5 * SPAN, 5 * SPAN - 120, 1)]
+    {
+        let error_mm = |at: i32| if at / run % 2 == 0 { 5000 } else { -5000 };
+        let gauge = |at| Some(6000 + if at < wild_from { 0 } else { error_mm(at) });
+        let score = score(epochs, Score::UNJUDGED, gauge, |_| 6000);
+        assert!(score.unjudged || score.fault().is_some(), "sound after {epochs} epochs");
+    }
+}
