@@ -1,14 +1,12 @@
-"""`calibrate fit` on a flood that has not yet fallen, at gauges that see it late."""
+"""`calibrate fit` on a flood, at gauges that see it late."""
 
 import math
 import random
 from pathlib import Path
 
+import pytest
+
 from support.joined import commissioned
-
-
-class WrongTableError(Exception):
-    pass
 
 
 def river_mm(seconds: int) -> float:
@@ -16,8 +14,8 @@ def river_mm(seconds: int) -> float:
     return 2000 - 1000 * math.cos(math.pi * min(1, max(0, seconds / 7200 - 1)))
 
 
-def error_mm(tmp_path: Path, lag_s: int) -> int:
-    """All gauges stand on one zero. A table that is refused has no error."""
+def error_mm(tmp_path: Path, lag_s: int, hours: int) -> int | None:
+    """All gauges stand on one zero. The river falls again after six hours."""
     with commissioned(tmp_path) as basin:
         seated = ["r01-s01", "r01-s02", "r01-s03"]
         (tmp_path / "table.csv").write_text("raw_mm,level_mm\n0,0\n9000,9000\n")
@@ -27,21 +25,22 @@ def error_mm(tmp_path: Path, lag_s: int) -> int:
         with (tmp_path / "record.csv").open("w") as record:
             record.write("time_ms,station,raw_mm\n")
             for name, late_s in (dict.fromkeys(seated, 0) | {"r01-s31": lag_s}).items():
-                for seconds in range(0, 6 * 3600, 60):
-                    stage_mm = round(river_mm(seconds - late_s) + noise.gauss(0, 4))
+                for seconds in range(0, hours * 3600, 60):
+                    level_mm = river_mm(6 * 3600 - abs(seconds - late_s - 6 * 3600))
+                    stage_mm = round(level_mm + noise.gauss(0, 4))
                     record.write(f"{(1_790_000_000 + seconds) * 1000},{name},{stage_mm}\n")
         fit = "calibrate", "fit", "desk", "--reach=r01", "--only=r01-s31", "-o", "new", "record.csv"
-        assert basin.attempt(*fit).returncode == 0 or lag_s
+        basin.attempt(*fit)
     rows = [
         row.split(",") for it in tmp_path.glob("new/table-*") for row in it.read_text().split()[1:]
     ]
-    return max((abs(int(level_mm) - int(raw_mm)) for raw_mm, level_mm in rows), default=0)
+    return max((abs(int(level_mm) - int(raw_mm)) for raw_mm, level_mm in rows), default=None)
 
 
-def test_a_rise_gives_the_table_of_a_gauge_without_a_lag(tmp_path):
-    assert error_mm(tmp_path, lag_s=0) <= 50
+@pytest.mark.parametrize("lag_s", [0, 600])
+def test_a_whole_flood_gives_the_true_table(tmp_path, lag_s):
+    assert error_mm(tmp_path, lag_s, hours=12) <= 50
 
 
-def test_a_rise_gives_no_wrong_table_of_a_gauge_with_a_lag(tmp_path):
-    if (off_mm := error_mm(tmp_path, lag_s=600)) > 100:
-        raise WrongTableError(off_mm)
+def test_a_rise_gives_no_table_of_a_gauge_with_a_lag(tmp_path):
+    assert error_mm(tmp_path, lag_s=600, hours=6) is None

@@ -6,6 +6,9 @@
 
 **Cause.** The fix of bug 1426. Without a turn, `best_lag` in `operate/calibrate/curve.rs` believes a lag that straightens the table. A lag that noise has chosen does so if the table is bent.
 
-**Fix.** Open. Such a record cannot tell a lag from a bend, so `calibrate fit` now warns whenever the river moves and does not turn. To refuse the table was rejected: gauges with a true lag would get none from a rise, and the release fits those rightly.
+**Fix.** Such a record cannot tell a lag from a bend, so `calibrate fit` refuses it if the river moves by over 35 mm in five minutes. On a slower one it seeks no lag, and the search for a lag that straightens the table is gone.
+A warning came first, since gauges with a true lag and a straight table were fitted rightly from a rise. But nothing in the record shows which gauges those are.
 
-**Test.** `test_known_issue_a_rise_gives_a_bent_table`, in `interop/test_fit_of_a_bent_table.py`.
+**Cost.** The operator must record until the river has turned by 100 mm.
+
+**Test.** `test_a_rise_alone_is_refused` and `test_a_whole_flood_gives_the_true_table`, in `interop/test_fit_of_a_bent_table.py`.

@@ -269,7 +269,7 @@ fn o11_a_fit_refuses_times_and_rosters_that_it_cannot_rely_on() {
     let rows =
         (0..300_u64).flat_map(|step| (1..=3).map(move |it| (359_800_000 + 12 * step, step, it)));
     let rows = rows.map(|(epoch, step, it)| {
-        format!("{epoch},{:.5E},r01-s0{it},{}\n", epoch * 5000, 1000 + 10 * step)
+        format!("{epoch},{:.5E},r01-s0{it},{}\n", epoch * 5000, 1000 + 5 * step)
     });
     rig.write(
         "reports.csv",

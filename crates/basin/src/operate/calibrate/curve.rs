@@ -16,6 +16,9 @@ const MIN_BAND_MM: f64 = 100.0;
 const MIN_BAND_SAMPLES: usize = 5;
 /// The flow is steady while the reference moves no more than this in five minutes.
 const STEADY_MM: f64 = 25.0;
+/// Without a turn no lag can be found, and a table is off by what the river moves in that lag. So it may
+/// move by only this much in the five minutes that a wave takes to cross a reach, which leaves room for noise.
+const MAX_UNTURNED_MM: f64 = 35.0;
 const MAX_LAG_S: i64 = 900;
 const LAG_SEARCH_SAMPLES: usize = 4000;
 /// A slope is measured over this much at least, before it is carried beyond the record.
@@ -86,10 +89,9 @@ impl Fit {
         })
     }
 
-    /// Whether the river moved one way only, so that a lag and a bend of the table look alike.
+    /// Whether the river moved one way only, and too fast. A lag and a bend of the table then look alike.
     pub fn may_hide_a_lag(&self, reference: &Series) -> bool {
-        let [low_mm, high_mm] = self.range_mm;
-        high_mm - low_mm > MIN_BAND_MM && f64::from(reference.turn_mm()) < MIN_BAND_MM
+        !has_a_turn(reference) && self.bands.iter().any(|it| it.movement_mm > MAX_UNTURNED_MM)
     }
 
     /// Why the table should not be ordered.
@@ -145,6 +147,10 @@ fn best_lag(stages: &Series, reference: &Series) -> Lag {
     let stride = stages.samples().len().div_ceil(LAG_SEARCH_SAMPLES).max(1);
     let low_mm = reference.samples().iter().map(|it| it.1).min().unwrap_or(0).into();
     let none = Lag { seconds: 0, low_mm, depth_mm: f64::INFINITY };
+    // Unless the river turns, a table can take up any lag, and noise would choose one.
+    if !has_a_turn(reference) {
+        return none;
+    }
     let enough = MIN_SAMPLES.max(pairs(stages, reference, none, stride).len() * 9 / 10);
     let cost = |lag: Lag| {
         let pairs = Some(pairs(stages, reference, lag, stride)).filter(|it| it.len() >= enough)?;
@@ -162,13 +168,6 @@ fn best_lag(stages: &Series, reference: &Series) -> Lag {
     let best = cheapest(Vec::from([f64::INFINITY, 1000.0].map(|depth_mm| {
         [(MAX_LAG_S, 100), (75, 25), (15, 5)].into_iter().fold(Lag { depth_mm, ..none }, refine)
     })));
-    // Unless the river turns, a table can take up any lag, and noise would choose one. But a true lag
-    // bends the table wherever the river changes its pace.
-    if f64::from(reference.turn_mm()) < MIN_BAND_MM {
-        let [without_mm, with_mm] =
-            [none, best].map(|it| bend_mm(&pairs(stages, reference, it, stride)));
-        return if without_mm > with_mm + MAX_STEADY_RESIDUAL_MM { best } else { none };
-    }
     let least_gain = 1.0 + BY_CHANCE / (enough as f64).sqrt();
     match cost(none).zip(cost(best)) {
         Some(((without_mm, _), (with_mm, _))) if without_mm <= with_mm * least_gain => none,
@@ -176,16 +175,8 @@ fn best_lag(stages: &Series, reference: &Series) -> Lag {
     }
 }
 
-/// How far the points stray from the straight line between the lowest and the highest.
-fn bend_mm(pairs: &[Pair]) -> f64 {
-    if pairs.is_empty() {
-        return 0.0;
-    }
-    let points = points(pairs);
-    let Ok(line) = Table::try_from(vec![points[0], points[points.len() - 1]]) else { return 0.0 };
-    let strays =
-        points.iter().map(|&(stage_mm, level_mm)| line.level_mm(stage_mm).abs_diff(level_mm));
-    strays.max().unwrap_or(0).into()
+fn has_a_turn(reference: &Series) -> bool {
+    f64::from(reference.turn_mm()) >= MIN_BAND_MM
 }
 
 fn band_width_mm(pairs: &[Pair]) -> f64 {
@@ -293,8 +284,9 @@ mod tests {
 
     use super::*;
 
-    /// Of two gauges on one zero, with noise: the lag that is found, and the table's worst error.
-    fn fit(river_mm: fn(f64) -> f64, hours: i64, lag_s: i64, seed: u64) -> (i64, u32) {
+    /// Of two gauges on one zero, with noise: the lag that is found, the table's worst error, and whether the
+    /// record is refused.
+    fn fit(river_mm: fn(f64) -> f64, hours: i64, lag_s: i64, seed: u64) -> (i64, u32, bool) {
         let mut random = StdRng::seed_from_u64(seed);
         let [reference, stages] = [0, lag_s].map(|lag_s| {
             Series::from_iter((0..hours * 3600).step_by(60).map(|second| {
@@ -302,8 +294,10 @@ mod tests {
                 (1000 * second, mm.round() as i32)
             }))
         });
-        let fit = Fit::new(&stages, &reference.without_glitches(), None).unwrap();
-        (fit.lag_s, fit.table.points().iter().map(|it| it.0.abs_diff(it.1)).max().unwrap())
+        let reference = reference.without_glitches();
+        let fit = Fit::new(&stages, &reference, None).unwrap();
+        let error_mm = fit.table.points().iter().map(|it| it.0.abs_diff(it.1)).max().unwrap();
+        (fit.lag_s, error_mm, fit.may_hide_a_lag(&reference))
     }
 
     fn recession_mm(second: f64) -> f64 {
@@ -316,29 +310,30 @@ mod tests {
         for seed in 0..20 {
             for (river_mm, hours) in [(recession_mm as fn(_) -> _, 6), (rise_mm, 3), (rise_mm, 12)]
             {
-                let (lag_s, error_mm) = fit(river_mm, hours, 0, seed);
+                let (lag_s, error_mm, _) = fit(river_mm, hours, 0, seed);
                 assert!(error_mm <= 25, "{error_mm} mm at {lag_s} s: {hours} hours, seed {seed}");
             }
         }
     }
 
     #[test]
-    fn a_rise_between_still_waters_shows_a_true_lag_and_no_other() {
+    fn a_steep_rise_is_refused_and_a_slow_fall_hides_little_of_a_lag() {
         let river_mm = |second: f64| {
             2000.0 - 1000.0 * (std::f64::consts::PI * (second / 7200.0 - 1.0).clamp(0.0, 1.0)).cos()
         };
         for (seed, true_s) in (0..100).zip([-600, -300, 0, 300, 600].into_iter().cycle()) {
-            let (lag_s, error_mm) = fit(river_mm, 6, true_s, seed);
-            let most_mm = if true_s == 0 { 25 } else { 100 };
-            assert!(error_mm <= most_mm, "{error_mm} mm at {lag_s} s for {true_s} s, seed {seed}");
+            assert!(fit(river_mm, 6, true_s, seed).2, "a table for {true_s} s, seed {seed}");
+            let (_, error_mm, is_refused) = fit(recession_mm, 6, true_s, seed);
+            assert!(!is_refused && error_mm <= 100, "{error_mm} mm for {true_s} s, seed {seed}");
         }
     }
 
     #[test]
     fn a_crest_shows_a_true_lag() {
         for (seed, true_s) in (0..).zip([-600, -120, 120, 300, 600]) {
-            let (lag_s, error_mm) =
+            let (lag_s, error_mm, is_refused) =
                 fit(|second| recession_mm(2.0 * (second - 10_800.0).abs()), 6, true_s, seed);
+            assert!(!is_refused);
             assert!(lag_s.abs_diff(true_s) <= 60 && error_mm <= 25, "{lag_s} s, {error_mm} mm");
         }
     }

@@ -69,6 +69,11 @@ pub async fn run(args: Args) -> Result<()> {
         let in_force = table_of(&register, station).and_then(|it| raised(it, shift_mm));
         (station, stages.and_then(|it| Fit::new(it, &reference, in_force.as_ref())))
     }));
+    ensure!(
+        !fits.values().flatten().any(|it| it.may_hide_a_lag(&reference)),
+        "the river moves fast in this record and does not turn, so a gauge's lag cannot be told from a \
+         bend in its table: go on recording until it has turned by 100 mm"
+    );
     let followers = seated.iter().filter(|it| accepted(&fits[it]).is_some()).count();
     let compared = seated.iter().filter(|it| fits[it].is_ok()).count();
     fits.retain(|station, _| only.is_empty() || only.contains(station));
@@ -90,12 +95,6 @@ pub async fn run(args: Args) -> Result<()> {
     let tables = Vec::from_iter(fits.iter().filter_map(|(it, fit)| Some((*it, accepted(fit)?))));
     ensure!(!tables.is_empty(), "no station has a table that fits");
     args.write(&register, &tables)?;
-    if tables.iter().any(|(_, fit)| fit.may_hide_a_lag(&reference)) {
-        note(format_args!(
-            "warning: the river does not turn in this record, so a gauge's lag cannot be told from a \
-             bend in its table. The tables may be off, whatever their residuals: fit a record with a crest."
-        ));
-    }
     let keyed = tables.iter().filter_map(|(station, fit)| {
         Some((register.member(station)?.key, Some(fit.table.clone())))
     });
