@@ -84,19 +84,14 @@ def test_an_upgraded_server_does_not_take_damaged_rosters_for_none(nodes, role, 
         demand_the_datum_or_a_refusal(role, nodes / name)
 
 
-class WithoutItsDatumError(Exception):
-    """A level on NAVD88 is served as one on the gauges' own zero."""
-
-
-@pytest.mark.xfail(strict=True, raises=WithoutItsDatumError, reason="no file shows the loss")
-def test_known_issue_an_upgraded_station_does_not_take_lost_rosters_for_none(nodes) -> None:
+@pytest.mark.parametrize("has_its_state", [False, True])
+def test_an_upgraded_station_does_not_take_lost_rosters_for_none(nodes, has_its_state) -> None:
     home = nodes / "r01-s01"
     (home / "identity.r01.rosters").unlink()
-    # Its saved state has them too, and would end the fault a moment after the start.
-    shutil.rmtree(home / "data/r01/state")
-    with alone("station", home) as server, contextlib.suppress(HTTPError):
-        if (served := get_json(server + READING)).get("datum") != "NAVD88":
-            raise WithoutItsDatumError(served)
+    if not has_its_state:
+        shutil.rmtree(home / "data/r01/state")
+    for _ in range(2):
+        demand_the_datum_or_a_refusal("station", home)
 
 
 def test_a_backup_of_the_last_release_gives_no_level_without_its_datum(nodes) -> None:

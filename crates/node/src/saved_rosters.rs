@@ -13,6 +13,7 @@ use basin_protocol::roster::Rosters;
 use basin_protocol::statement::decode;
 use bytes::Bytes;
 
+use crate::store::Store;
 use crate::{Home, keys};
 
 /// The amendments of both copies, not yet checked. The server may be running.
@@ -78,6 +79,15 @@ impl Home<'_> {
     pub(crate) fn generation_restored(&self, rosters: &Rosters) -> Result<u64> {
         Ok(generation_of(self.restored_proof(rosters.charter().reach)?))
     }
+}
+
+/// The newest generation in a station's saved state. Before data format 11, a station that had seen no amendment
+/// had no file of rosters, so only the state tells it from one that has lost the file. Without a state it may be any.
+pub(crate) fn generation_in_state(dir: &Path) -> u64 {
+    let state = saved::exists(dir).is_ok_and(|it| it).then(|| Store::open(dir).ok()).flatten();
+    let Some((_, state)) = state.filter(|(_, it)| !it.is_empty()) else { return u64::MAX };
+    let generations = state.keys().filter_map(|it| it.0.strip_prefix("roster-")?.parse().ok());
+    generations.max().unwrap_or(0)
 }
 
 fn generation_of(proof: Option<Vec<u8>>) -> u64 {
