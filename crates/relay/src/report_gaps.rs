@@ -8,7 +8,7 @@ use std::time::Duration;
 use basin_api::client::ClientError;
 use basin_api::wire::{EDITION_HEADER, MAX_REPORT_EPOCHS_PER_ANSWER, RELAYS_HEADER};
 use basin_archive::{Finding, RECENT_REPORT_EPOCHS, ReportFiles, SPARE_REPORT_EPOCHS};
-use basin_reading::Epoch;
+use basin_reading::{Bracket, Epoch, Roster};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
@@ -22,6 +22,8 @@ use crate::reports::fetch;
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const RETRY: Duration = Duration::from_secs(5);
 const LIST_EVERY: Duration = Duration::from_secs(600);
+/// Sound gauges agree within this.
+const WIDE_MM: u32 = 100;
 
 /// The newest reports wait behind no older ones. Those are fetched for one reach at a time, so that they
 /// hold up no outcomes either. It never returns.
@@ -250,18 +252,24 @@ async fn fill_first_gaps(
 
 /// From the first of these epochs that is a gap, to the last such that fits the same answer. A gap has
 /// too few reports, or no voucher of its own roster. An epoch in doubt needs the report of every seat.
+/// So does one whose bracket is wide, since a lying witness may have left out the reports that narrow it.
 fn first_gaps(
     reach: &Reach,
     epochs: Range<Epoch>,
     doubted: &Range<Epoch>,
 ) -> Option<RangeInclusive<Epoch>> {
     let (archive, files) = (&reach.archive, reach.archive.report_files()?);
+    let is_thin = |held: usize, roster: &Roster, epoch| {
+        let is_wide = |it: Bracket| it.high_mm().abs_diff(it.low_mm()) > WIDE_MM;
+        held < roster.quorum().honest_alone()
+            || held < roster.stations.len() && archive.bracket(epoch).is_some_and(is_wide)
+    };
     let is_gap = |epoch: Epoch, is_whole: bool| {
         let (roster, held) = (reach.roster_at(epoch), || archive.reports(epoch).len());
         archive.voucher_at(epoch).is_none_or(|it| it.voucher.roster != roster.scope.0)
             || (doubted.contains(&epoch) || reach.door.was_filled(epoch))
                 && held() < roster.stations.len()
-            || !is_whole && held() < roster.quorum().honest_alone()
+            || !is_whole && is_thin(held(), &roster, epoch)
     };
     let mut from = epochs.start;
     while from < epochs.end {

@@ -347,3 +347,28 @@ async fn known_issue_the_reports_of_a_roster_that_never_got_a_voucher_are_proved
     assert_eq!(held[0].reports.len(), 15);
     assert!(served(&relay, epoch).await.is_some(), "they have no proof");
 }
+
+#[tokio::test]
+async fn a_bracket_that_a_lying_witness_has_left_wide_is_narrowed_by_an_honest_one() {
+    let mut rig = Rig::of(Group::unhurried(), 3, 5);
+    let epoch = rig.first_epoch;
+    let told = [reports(&rig, epoch, 1..=14, 9000), reports(&rig, epoch, 15..=16, 1000)].concat();
+    rig.start(0..1);
+    rig.witnesses[0].archive.publish_voucher(rig.group.vouch_for(rig.rosters.charter()));
+    rig.witnesses[0].archive.publish_reports(epoch, &told);
+    rig.witnesses[0]
+        .record(&[rig.group.reading_of(epoch, 1000), rig.group.reading_of(epoch + 2, 1000)]);
+    let relay = rig.relay();
+    until_holding(&relay, epoch, 16).await;
+    relay.until_holding(rig.group.reading_of(epoch + 2, 1000)).await;
+    eventually("the voucher", async || relay.archive.voucher_at(epoch).is_some()).await;
+    relay.archive.save_reports().unwrap();
+    // Now nothing shows that these reports are one witness's word, as nothing does of those from a stream.
+    drop(relay);
+
+    rig.witnesses[1].archive.publish_reports(epoch, &reports(&rig, epoch, 15..=30, 1000));
+    rig.start(1..2);
+    let relay = rig.relay();
+    until_holding(&relay, epoch, 30).await;
+    assert_eq!(relay.archive.bracket(epoch).unwrap().high_mm(), 1000);
+}
