@@ -12,6 +12,7 @@ import pytest
 
 from support.basin import SmallBasin, small_basin
 from support.system import BASIN, ROOT, get, get_json, wait_for
+from test_lying_relays import relay_that
 
 DATUM = '=NAP, "Ïjssel"; 1'
 WHOLE = "from=2020-01-01&to=2100-01-01"
@@ -110,3 +111,25 @@ assert set(reach.history({since!r}, "2100-01-01").datum) == {{{DATUM!r}}}
 assert reach.latest().datum == {DATUM!r}
 """
     subprocess.run([sys.executable, "-B", "-c", program], cwd=ROOT / "clients/python", check=True)
+
+
+def test_the_python_client_proves_each_datum_though_its_only_source_names_another(
+    basin: SmallBasin,
+) -> None:
+    def rename(path: str, body: bytes) -> bytes:
+        if "/history.csv" not in path:
+            return body
+        header, *rows = csv.reader(io.StringIO(body.decode()))
+        return "\n".join(map(",".join, [header, *([*it[:-1], "ODN"] for it in rows), []])).encode()
+
+    with relay_that(basin, rename) as liar:
+        program = f"""
+import basin_client, pytest
+reach = basin_client.Reach("r01", {str(basin.directory / "key.pem")!r}, {liar!r})
+with pytest.raises(basin_client.MixedDatums) as error:
+    reach.history("2020-01-01", "2100-01-01")
+frame = error.value.frame
+assert set(zip(frame.level_mm > 250_000, frame.datum)) == {{(False, None), (True, {DATUM!r})}}
+"""
+        client = ROOT / "clients/python"
+        subprocess.run([sys.executable, "-B", "-c", program], cwd=client, check=True)

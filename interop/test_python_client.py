@@ -310,6 +310,41 @@ def test_a_source_can_neither_hide_a_change_of_datum_nor_make_up_a_recent_one(
     assert list(frame.datum) == ["NAVD88"] * 2
 
 
+def vouching(answer: Answer, generation: int, annex: str) -> Answer:
+    """It gives that voucher, and the word of witnesses whose newest roster is generation 1."""
+    seated = [witnesses.Witness(secret=it.secret, generation=1) for it in WITNESSES]
+
+    def with_proofs(leaf: str) -> Iterator[bytes]:
+        if leaf == "voucher":
+            vouched = witnesses.voucher(SECRET, PERIOD_MS, generation, WITNESSES, annex)
+            yield OK + json.dumps(vouched).encode()
+        elif leaf.startswith("present"):
+            nonce = leaf.split("=")[1]
+            yield OK + json.dumps([it.answer(nonce) for it in seated]).encode()
+        else:
+            yield from answer(leaf)
+
+    return with_proofs
+
+
+@pytest.mark.parametrize("lie", [None, "NGVD29"])
+def test_a_source_that_is_first_or_alone_cannot_lie_about_the_datum(
+    connect: Connect, lie: str | None
+) -> None:
+    false = reading(5, 300_000) | {"datum": lie}
+    row = "{epoch},{time_ms},{status},{level_mm},{signature},".format_map(false) + (lie or "")
+    history = f"epoch,time_ms,status,level_mm,signature,datum\n{row}\n"
+    lies, calibrated = saying(latest=[false], stream=[false], history=[history]), "datum NAVD88\n"
+    behind = saying(latest=[reading(4, 300_000) | {"datum": "NAVD88"}])
+    for sources in [
+        [vouching(lies, 1, f"scale 3\n{calibrated}")],
+        [vouching(lies, 0, ""), vouching(behind, 1, f"scale 3\n{calibrated}")],
+    ]:
+        assert connect(*sources).latest().datum == "NAVD88"
+        assert next(connect(*sources).stream(after=4)).datum == "NAVD88"
+        assert list(connect(*sources).history("1970-01-01", "1970-01-02").datum) == ["NAVD88"]
+
+
 @pytest.mark.parametrize(
     ("generations", "is_replayed", "kind"),
     [
@@ -339,6 +374,20 @@ def test_a_bracket_needs_the_witnesses_word_that_the_reach_has_not_grown(
         yield OK + json.dumps(body).encode()
 
     assert type(connect(relay).reported()).__name__ == kind
+
+
+def test_reports_on_the_scale_before_a_calibration_make_no_bracket(connect: Connect) -> None:
+    def relay(scale: int) -> Answer:
+        epoch = int(time.time() * 1000) // PERIOD_MS
+        listed = [
+            {"epoch": it, "reports": witnesses.reports(it, 9, scale)} for it in (epoch, epoch + 1)
+        ]
+        return vouching(saying(reports=[listed]), 1, "scale 1\ndatum NAVD88\n")
+
+    assert connect(relay(1)).reported().datum == "NAVD88"
+    assert connect(relay(0)).reported() is None
+    stale = vouching(relay(0), 0, "")
+    assert type(connect(stale).reported()).__name__ == "Unconfirmed"
 
 
 def test_a_later_roster_of_a_recovered_reach_gives_up_no_epoch(

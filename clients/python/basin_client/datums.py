@@ -26,6 +26,7 @@ def _plain(datum: str | None) -> str:
 class Datums:
     def __init__(self, vouchers: Callable[[], list[Voucher]]) -> None:
         self._vouchers = vouchers
+        self._proved: Callable[[int], list[str | None]] = lambda _: []
         self._claims: defaultdict[int, list[str | None]] = defaultdict(list)
 
     def note(self, epoch: int, row: Outcome) -> None:
@@ -53,6 +54,10 @@ class Datums:
         ]
         return frame[frame.epoch.isin(denied)]
 
+    def take_proofs(self, proved: Callable[[int], list[str | None]]) -> None:
+        """What is proved displaces the sources' words."""
+        self._proved = proved
+
     def is_disputed(self, epoch: int) -> bool:
         return len(set(self._claims[epoch])) > 1
 
@@ -74,7 +79,7 @@ class Datums:
 
     def _claims_of(self, epoch: int) -> list[str | None]:
         """Where sources differ, the group key's voucher decides for the epochs of its scale."""
-        claims = self._claims.get(epoch) or [None]
+        claims = self._proved(epoch) or self._claims.get(epoch) or [None]
         if len(set(claims)) == 1:
             return claims[:1]
         voucher = self._newest_voucher

@@ -34,8 +34,10 @@ class Voucher(NamedTuple):
     witnesses: list[Ed25519PublicKey]
     # The number of the last recovery, or zero.
     recovery: int
-    # It came with the text of its roster, which gives the next three.
+    # It came with the text of its roster, which gives the next four.
     has_its_roster: bool
+    # The hash of the roster before, in hex.
+    previous: str
     datum: str | None
     scale_from_epoch: int
     closed_from: int | None
@@ -84,6 +86,7 @@ def check_voucher(reach: str, key: Ed25519PublicKey, signed: Json) -> Voucher:
         witnesses=list(map(Ed25519PublicKey.from_public_bytes, keys)),
         recovery=recovery_of(annex),
         has_its_roster=has_its_roster,
+        previous=annex.get("previous", ""),
         datum=annex.get("datum"),
         scale_from_epoch=int(annex.get("scale", 0)),
         closed_from=int(annex["closed_from"]) if "closed_from" in annex else None,

@@ -4,7 +4,8 @@ import contextlib
 import logging
 import re
 import time
-from collections.abc import Iterable, Iterator
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
 from datetime import date
 from pathlib import Path
 
@@ -15,6 +16,7 @@ from .asking import Sources, Unavailable
 from .datums import Datums
 from .live import Live
 from .proofs import Voucher, check_voucher
+from .proved_datums import ProvedDatums
 from .reading import Outcome, Reading, Status, load_key, verify
 from .reported import Bracket, Unconfirmed, newest_reported
 from .source import LEAST_BYTES_PER_S, Deadline, Source
@@ -52,6 +54,7 @@ class Reach:
         self._key = load_key(key)
         self._sources = Sources([Source(it, name, timeout_s) for it in addresses], timeout_s)
         self._streams = [Source(it, name, STREAM_TIMEOUT_S) for it in addresses]
+        self._datums = ProvedDatums(name, self._key, self._sources)
 
     def verify(self, outcome: Outcome) -> Reading:
         """Raises `Forgery` unless this reach signed it."""
@@ -59,8 +62,11 @@ class Reach:
 
     def latest(self) -> Reading:
         """The newest reading that any source has. It may be old."""
-        readings = self._sources.ask(lambda source, _: self.verify(source.latest()))
-        return max(readings, key=lambda reading: reading.epoch)
+        readings = self._latest_of_each()
+        return self._datums.name(max(readings, key=lambda reading: reading.epoch), readings)
+
+    def _latest_of_each(self) -> list[Reading]:
+        return self._sources.ask(lambda source, _: self.verify(source.latest()))
 
     def reported(self) -> Bracket | Unconfirmed | None:
         """Where the river stands now by the stations' own reports, even while nothing is signed."""
@@ -69,11 +75,34 @@ class Reach:
 
     def stream(self, after: int | None = None) -> Iterator[Reading]:
         """Each reading after that epoch, or from now on: once, in order and for ever."""
+        # Any source that names another datum has the next reading's proved anew.
+        copies: deque[Reading] = deque(maxlen=4 * len(self._sources))
+
+        def verify_a_copy(outcome: Outcome) -> Reading:
+            copies.append(reading := self.verify(outcome))
+            return reading
+
+        last: list[Reading] = []
+        for reading in self._in_order(after, verify_a_copy):
+            near = [it for it in copies.copy() if abs(it.epoch - reading.epoch) <= 1]
+            last = [self._once_proved(reading, last + near)]
+            yield last[0]
+
+    def _once_proved(self, reading: Reading, others: list[Reading]) -> Reading:
+        while True:
+            try:
+                return self._datums.name(reading, others)
+            except Unavailable as error:
+                log.warning("the stream waits: %s", error)
+
+    def _in_order(
+        self, after: int | None, verify: Callable[[Outcome], Reading]
+    ) -> Iterator[Reading]:
         past, began_s = -1, time.monotonic()
         if after is None:
             with contextlib.suppress(Unavailable):
-                past = self.latest().epoch
-        for newest in Live(self._streams, self.verify, after):
+                past = max(it.epoch for it in self._latest_of_each())
+        for newest in Live(self._streams, verify, after):
             # A liar may replay an old reading. `latest` may be old too, so it is only a floor.
             if newest.epoch <= past:
                 continue
@@ -134,6 +163,8 @@ class Reach:
         frame = frame.rename_axis("time").loc[first:last]
         # Sources that lack different epochs differ on a step's first.
         frame = frame[~(frame.time_ms // (step * 1000)).duplicated()] if step else frame
+        if len(frame):
+            datums.take_proofs(self._datums.of_history(int(frame.epoch.min())))
         self._ask_again(datums, datums.doubted(frame, len(self._sources)), query)
         frame = datums.named(frame)
         # The newest outcomes may just be on their way.

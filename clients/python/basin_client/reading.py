@@ -32,7 +32,7 @@ class Reading(NamedTuple):
     time_ms: int
     level_mm: int
     signature: str
-    # What the level is measured from. It is a source's word, which the signature does not cover.
+    # What the level is measured from. The signature does not cover it, but a voucher does.
     datum: str | None = None
 
     @property

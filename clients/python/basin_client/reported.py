@@ -62,8 +62,8 @@ def newest_reported(reach: str, sources: Sources, voucher: Voucher) -> Bracket |
 
     pooled = {key: mm for answer in sources.ask(gather) for key, mm in answer.items()}
     levels = {at: sorted(mm for (it, _), mm in pooled.items() if it == at) for at in epochs}
-    is_in_force = functools.cache(lambda: _is_in_force(reach, sources, voucher))
-    found = [_summed_up(voucher, epoch, it, is_in_force) for epoch, it in levels.items() if it]
+    is_confirmed = functools.cache(lambda: is_in_force(reach, sources, voucher))
+    found = [_summed_up(voucher, epoch, it, is_confirmed) for epoch, it in levels.items() if it]
     brackets = [it for it in found if isinstance(it, Bracket)]
     return brackets[-1] if brackets else max(found[::-1], key=lambda it: it.reports, default=None)
 
@@ -84,7 +84,7 @@ def _genuine(voucher: Voucher, entry: Json) -> Iterator[tuple[tuple[int, str], i
         yield (epoch, name), level_mm
 
 
-def _is_in_force(reach: str, sources: Sources, voucher: Voucher) -> bool:
+def is_in_force(reach: str, sources: Sources, voucher: Voucher) -> bool:
     """Whether so many witnesses know no later roster that one of them is honest."""
     nonce, own = secrets.token_bytes(32), voucher.recovery << 32 | voucher.generation
     keys = {it.public_bytes_raw().hex(): it for it in voucher.witnesses}
@@ -111,11 +111,11 @@ def _is_in_force(reach: str, sources: Sources, voucher: Voucher) -> bool:
 
 
 def _summed_up(
-    voucher: Voucher, epoch: int, levels_mm: list[int], is_in_force: Callable[[], bool]
+    voucher: Voucher, epoch: int, levels_mm: list[int], is_confirmed: Callable[[], bool]
 ) -> Bracket | Unconfirmed:
     liars, count = (len(voucher.stations) - 1) // 2, len(levels_mm)
     head = epoch, epoch * voucher.period_ms + voucher.phase_ms, voucher.datum, count
-    if count <= liars or not is_in_force():
+    if count <= liars or not is_confirmed():
         return Unconfirmed(*head, levels_mm[0], levels_mm[(count - 1) // 2], levels_mm[-1])
     ends_mm = levels_mm[liars], levels_mm[-1 - liars]
     return Bracket(*head, min(ends_mm), max(ends_mm))
