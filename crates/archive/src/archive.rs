@@ -236,6 +236,7 @@ impl Archive {
             page.as_ref().is_some_and(|it| it.page.has_reading(epoch))
         };
         let outcomes = Vec::from_iter(outcomes.iter().copied().filter(|it| !is_disproved(it)));
+        self.watch_for_a_leap(&outcomes);
         let conflicts = self.0.store.write(&outcomes, durability)?;
         self.note_gains(outcomes.iter().map(|it| it.0));
         self.signal_change();

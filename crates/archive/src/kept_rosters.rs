@@ -15,6 +15,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use bytes::Bytes;
 
 use crate::durable::{self, PUBLIC_MODE};
+use crate::leaps::Leap;
 use crate::saved::Saved;
 use crate::store::files::at;
 use crate::{Archive, StoreError, lock, saved};
@@ -35,6 +36,7 @@ pub enum KeptRosters {
 #[derive(Default)]
 pub(crate) struct Keeping {
     is_in_doubt: AtomicBool,
+    leap: Mutex<Option<Leap>>,
     /// What the file is known to hold. It is locked while that is written.
     saved: Mutex<Option<Vec<Bytes>>>,
 }
@@ -109,7 +111,7 @@ impl Archive {
         let mut saved = lock(&self.keeping().saved);
         let amendments = self.all_amendments();
         if let Some(all) =
-            amendments.as_ref().filter(|_| amendments != *saved && !self.lacks_rosters())
+            amendments.as_ref().filter(|_| amendments != *saved && !self.has_lost_rosters())
         {
             match self.write_rosters(all) {
                 Ok(()) => {
@@ -152,6 +154,14 @@ impl Archive {
 
     /// Whether it must serve no reading, since it cannot tell their datums. No roster follows a closing.
     pub fn lacks_rosters(&self) -> bool {
+        self.has_lost_rosters() || (self.unexplained_leap().is_some() && !self.is_final())
+    }
+
+    pub(crate) fn has_lost_rosters(&self) -> bool {
         self.keeping().is_in_doubt.load(SeqCst) && !self.is_final()
+    }
+
+    pub(crate) fn leap(&self) -> &Mutex<Option<Leap>> {
+        &self.keeping().leap
     }
 }

@@ -159,7 +159,7 @@ pub fn require_datums_on(route: &str, archive: &Archive) -> Result<(), Refusal> 
 pub fn require_datums(archive: &Archive) -> Result<(), Refusal> {
     if archive.lacks_rosters() {
         return Err(Refusal::unavailable(
-            "this server has lost its rosters, and has yet to get them back",
+            "this server may lack the rosters that give its levels their datum: ask another",
         ));
     }
     Ok(())

@@ -372,7 +372,8 @@ impl Cursor {
         self.overdue = self.overdue.max(first_awaited);
         for epoch in self.next..self.next.saturating_add(BATCH_EPOCHS) {
             let outcome = self.archive.outcome(epoch);
-            if outcome.is_none() && epoch >= first_awaited {
+            // A reading whose datum is in doubt waits for the witnesses' answer as long as a lacking one would.
+            if epoch >= first_awaited && (outcome.is_none() || self.archive.lacks_rosters()) {
                 break;
             }
             if let (Some(follower), Some(Outcome::Signed { .. })) = (&mut self.follower, outcome) {

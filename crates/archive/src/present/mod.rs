@@ -169,6 +169,11 @@ impl Archive {
         reply.map_or_else(Vec::new, |it| it.answers.by_way_of(&it.path))
     }
 
+    /// Has a round begin, without waiting for it.
+    pub(crate) fn ask_the_witnesses(&self) {
+        self.ask(None, Epoch::MAX);
+    }
+
     fn ask(&self, nonce: Option<Nonce>, coming: Epoch) -> mpsc::UnboundedReceiver<Reply> {
         let (replies, replied) = mpsc::unbounded_channel();
         if let Some(questions) = &*lock(&self.rounds().questions) {
@@ -194,7 +199,8 @@ impl Archive {
             while timeout(recheck, queue.recv_many(&mut questions, 1)).await.is_err() {
                 // Witnesses that neither answer nor settle an epoch may be overloaded.
                 let is_futile = !is_confirmed && self.newest(0..=Epoch::MAX) == newest;
-                let is_in_doubt = !self.outcomes_fit_the_time() && !is_futile;
+                let is_in_doubt = (!self.outcomes_fit_the_time() && !is_futile)
+                    || self.unexplained_leap().is_some();
                 if !self.knows_the_time() || is_in_doubt || renew_at <= Instant::now() {
                     break;
                 }
@@ -228,7 +234,7 @@ impl Archive {
         let with_path =
             |it: Question| (it.nonce.and_then(|_| paths.next()).unwrap_or_default(), it);
         let mut waiting = Vec::from_iter(questions.into_iter().map(with_path));
-        let (began, mut is_confirmed) = (since_boot(), false);
+        let (began, leap, mut is_confirmed) = (since_boot(), self.unexplained_leap(), false);
         rounds.answers.send_replace(Answers::to(batch.root()));
         let tries = if waiting.is_empty() && self.knows_the_time() { 1 } else { TRIES };
         for tries_left in (0..tries).rev() {
@@ -253,7 +259,10 @@ impl Archive {
                 None => {}
             }
             is_confirmed |= confirmed.is_some();
-            confirmed.iter().for_each(|_| self.trust_its_rosters());
+            if confirmed.is_some() {
+                self.trust_its_rosters();
+                leap.into_iter().for_each(|it| self.accept_the_leap(it));
+            }
             rounds.is_in_touch.store(is_confirmed, Release);
             let doubts =
                 |epoch| confirmed.iter().any(|it| !it.is_complete && epoch < it.first_open);

@@ -59,7 +59,7 @@ impl Archive {
         let (archive, mut changes) = (self.clone(), self.changes());
         async move {
             loop {
-                while archive.lacks_rosters() {
+                while archive.has_lost_rosters() {
                     match has_all_rosters().await {
                         true => archive.trust_its_rosters(),
                         false => sleep(RETRY).await,

@@ -3,11 +3,15 @@
 use std::fs::File;
 use std::io::{self, BufReader, BufWriter};
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
+use basin_api::client::Client;
 use basin_archive::dates::When;
 use basin_relay::audit::Extent;
 use basin_relay::export::Export;
+use tokio::time::timeout;
 
 use crate::shared::progress::Progress;
 use crate::shared::source::{SourceArgs, read_key};
@@ -15,6 +19,9 @@ use crate::shared::system::{now_ms, say};
 
 /// What a pipe holds.
 const READ_BYTES: usize = 64 * 1024;
+
+/// An export waits so long for rosters that the directory lacks.
+const ROSTERS_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct AuditArgs {
@@ -66,7 +73,10 @@ pub async fn export(ExportArgs { source, dates }: ExportArgs) -> Result<()> {
     let servers = reach.servers.iter().map(|server| server.address.clone()).collect();
     let roster = reach.rosters.as_ref().map(|it| it.in_force(now_ms()).shared());
     let (schedule, closed_from) = (reach.schedule, reach.closed_from());
-    let export = Export { reach: reach.id, schedule, key, servers, roster, closed_from };
+    let (mut learner, client) = (reach.clone(), Client::new(ROSTERS_WAIT / 3));
+    let has_all = timeout(ROSTERS_WAIT, learner.catch_up(&client)).await.is_ok();
+    let rosters = learner.rosters.filter(|_| has_all).map(Arc::new);
+    let export = Export { reach: reach.id, schedule, key, servers, roster, closed_from, rosters };
     let (mut out, mut progress) =
         (BufWriter::new(io::stdout().lock()), Progress::new(reach.schedule));
     let show = |next, all: &_| progress.show(next, all);

@@ -96,7 +96,10 @@ impl Stretch {
     pub fn lines(&self, export: &Export) -> Lines {
         let json = |it| OutcomeJson {
             undecided: self.is_undecided(it),
-            datum: self.datums.get(&it).copied(),
+            datum: match &export.rosters {
+                Some(rosters) => DatumName::of(rosters.at(it)).filter(|_| self.is_signed(it)),
+                None => self.datums.get(&it).copied(),
+            },
             ..OutcomeJson::new(export.reach, export.schedule, it, self.outcome(it))
         };
         let mut lines = Lines::default();

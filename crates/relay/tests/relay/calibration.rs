@@ -192,7 +192,8 @@ async fn a_reading_that_comes_before_its_calibration_is_not_judged_by_the_old_st
     // A new datum may move the level by nothing at all, or by far.
     for (epoch, level_mm) in (first + 3..).zip([1000, ZERO_MM + 1000]) {
         relay.archive.record(&[rig.group.reading_of(epoch, level_mm)]).unwrap();
-        assert_eq!(relay.archive.latest_of_known_scale().unwrap().epoch, first + 2);
+        let known = relay.archive.latest_of_known_scale().map(|it| it.epoch);
+        assert_eq!(known, (level_mm == 1000).then_some(first + 2));
     }
     // The alerts take a step at each change, and nothing shows a step that raises none.
     tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
@@ -333,7 +334,7 @@ async fn a_relay_that_has_lost_its_rosters_serves_no_reading_without_its_datum()
     );
 }
 
-/// A relay cannot tell this witness from an honest one of a reach that has no new datum.
+/// With no earlier reading, a relay cannot tell this witness from an honest one of a reach that has no new datum.
 #[tokio::test]
 #[should_panic(expected = "it serves the reading on the old datum")]
 async fn known_issue_a_lying_witness_gets_no_reading_served_before_the_roster_of_its_datum() {
@@ -348,4 +349,76 @@ async fn known_issue_a_lying_witness_gets_no_reading_served_before_the_roster_of
         served.contains("NAVD88") || !served.contains("level_mm"),
         "it serves the reading on the old datum"
     );
+}
+
+/// The relay hears only one witness of five, which gives it a calm reading and then one that is 300 m higher.
+async fn after_a_leap(is_calibrated: bool) -> (Rig, RunningRelay, Epoch) {
+    let mut rig = Rig::of(Group::unhurried(), 3, 5);
+    rig.start(0..1);
+    let (relay, epoch) = (rig.relay(), rig.first_epoch + 1);
+    relay.until_keyed().await;
+    if is_calibrated {
+        calibrate(&mut rig, epoch);
+    }
+    for (epoch, level_mm) in [(epoch - 1, 1000), (epoch, ZERO_MM + 1000)] {
+        // The rig's witness is a true server, and would hold the leap back itself.
+        relay.archive.record(&[rig.group.reading_of(epoch, level_mm)]).unwrap();
+    }
+    let served = level_at(&relay, epoch).await;
+    assert!(!served.contains("level_mm"), "it serves {served}");
+    assert_eq!(relay.archive.latest(), None);
+    (rig, relay, epoch)
+}
+
+async fn level_at(relay: &RunningRelay, epoch: Epoch) -> String {
+    text(relay, &format!("/v1/reaches/r07/epochs/{epoch}")).await
+}
+
+#[tokio::test]
+async fn a_reading_that_leaps_waits_for_the_roster_that_a_lying_witness_hides() {
+    let (mut rig, relay, epoch) = after_a_leap(true).await;
+    rig.start(1..2);
+    eventually("the datum", async || level_at(&relay, epoch).await.contains("NAVD88")).await;
+}
+
+#[tokio::test]
+async fn a_true_leap_is_served_on_a_quorums_word() {
+    let (rig, relay, epoch) = after_a_leap(false).await;
+    rig.hear_the_others(0);
+    eventually("the level", async || level_at(&relay, epoch).await.contains("301000")).await;
+
+    let mut stream = client().stream(&relay.http, "/v1/reaches/r07/stream", None).await.unwrap();
+    let back = rig.group.reading_of(rig.group.now(), 1000);
+    relay.archive.record(&[back]).unwrap();
+    assert_eq!(next(&mut stream).await, (back.0, rig.group.json(back).verdict));
+}
+
+#[tokio::test]
+async fn a_true_leap_is_served_once_its_reports_bear_it_out() {
+    let (rig, relay, epoch) = after_a_leap(false).await;
+    let reports = crate::reports::reports(&rig, epoch, 1..=16, ZERO_MM + 1000);
+    relay.archive.publish_reports(epoch, &reports);
+    assert!(level_at(&relay, epoch).await.contains("301000"));
+}
+
+#[tokio::test]
+async fn an_export_takes_the_datum_from_the_rosters_and_not_from_a_server() {
+    let mut rig = Rig::of(Group::unhurried(), 3, 5);
+    let first = rig.first_epoch;
+    let server = Node::keyed(1, &rig.group, first);
+    server.hold(&rig.group.history(first..first + 3, &[]));
+    calibrate(&mut rig, first + 1);
+    let export = basin_relay::export::Export {
+        reach: REACH,
+        schedule: rig.group.schedule,
+        key: rig.group.key(),
+        servers: vec![server.member.http.clone()],
+        roster: None,
+        closed_from: None,
+        rosters: Some(rig.rosters.clone().into()),
+    };
+    let mut text = Vec::new();
+    export.write_to(&mut text).await.unwrap();
+    let lines = String::from_utf8(text).unwrap();
+    assert!(lines.lines().map(|it| it.contains("NAVD88")).eq([false, true, true]), "{lines}");
 }

@@ -66,6 +66,7 @@ async fn an_export_fails_if_its_first_page_shows_that_an_earlier_one_exists() {
         servers,
         roster: None,
         closed_from: None,
+        rosters: None,
     };
     let mut text = Vec::new();
     let result = export.write_to(&mut text).await;

@@ -28,6 +28,7 @@ async fn export_under(
         servers,
         roster,
         closed_from: None,
+        rosters: None,
     };
     let mut text = Vec::new();
     let result = export.write_to(&mut text).await;
@@ -73,6 +74,7 @@ async fn an_export_between_dates_has_the_whole_pages_that_cover_them() {
             servers,
             roster: None,
             closed_from: None,
+            rosters: None,
         }
     };
     let (mut text, mut done) = (Vec::new(), Vec::new());

@@ -302,3 +302,16 @@ fn the_first_bad_line_of_a_long_file_is_named_whichever_check_finds_it() {
         assert_eq!((number as usize, is_forged), (forged.min(malformed), forged < malformed));
     }
 }
+
+/// No page or reading signs a datum.
+#[test]
+#[should_panic(expected = "a false datum passes")]
+fn known_issue_an_audit_notices_a_datum_that_the_reach_never_had() {
+    let mut lines = true_lines();
+    assert!(verdict_on(&lines).is_ok());
+    lines
+        .iter_mut()
+        .filter(|it| it["status"] == "signed")
+        .for_each(|it| it["datum"] = json!("NAVD88"));
+    assert!(verdict_on(&lines).is_err(), "a false datum passes");
+}

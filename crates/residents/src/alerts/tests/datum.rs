@@ -4,9 +4,9 @@ use basin_reading::Roster;
 
 use super::*;
 
-const ZERO_MM: i32 = 412_000;
+pub const ZERO_MM: i32 = 412_000;
 
-fn calibrate(relay: &Relay) -> Roster {
+pub fn calibrate(relay: &Relay) -> Roster {
     let mut roster = charter();
     relay.archive.publish_roster(roster.clone().into(), None);
     (roster.generation, roster.from_epoch) = (1, FIRST + 20);
@@ -42,12 +42,16 @@ fn stages_of_the_old_scale_raise_no_alert_and_converted_ones_do() {
 #[test]
 fn a_warning_stands_until_converted_stages_end_it() {
     let (mut relay, mut consumer) = (Relay::steady(20), Consumer::default());
-    calibrate(&relay);
+    let mut roster = calibrate(&relay);
     assert_eq!(consumer.poll(&mut relay, 19), [MAJOR]);
     for minute in 20..130 {
         relay.learn(minute..minute + 1, CALM_MM);
         assert_eq!(consumer.poll(&mut relay, minute), [MAJOR]);
     }
+    // The tables that raise the levels come only now.
+    (roster.generation, roster.from_epoch) = (2, FIRST + 130);
+    roster.annex.scale.from_epoch = roster.from_epoch;
+    relay.archive.publish_roster(roster.into(), Some(Vec::new().into()));
     relay.restart(&converted(), 130);
     relay.learn(130..131, ZERO_MM + CALM_MM);
     assert_eq!(consumer.poll(&mut relay, 130), NONE);

@@ -1,0 +1,21 @@
+# Bug 1850: a lying witness had a reading served 300 m off (partly open)
+
+**Found by** a review of the known issues.
+
+**How it showed.** A relay missed a calibration. A lying witness gave it the next reading and named no datum, and the relay served that level on the gauges' own zero.
+
+**Cause.** No signature covers a datum, and the receiver's check rests on the sender's word.
+
+**Fix.** [One gate for every reading](../../disks/an-error-is-not-an-absence.md#datums) had been dropped: it costs a metered station a question in each epoch, and denies readings to a server that hears one witness. Both costs go if only a reading that leaps by over 10 m is doubted. The archive then closes the gate that it has for lost rosters, at every role, until a roster, the reports or a quorum explains the leap.
+
+| Option | Result |
+|---|---|
+| Ask all sources for rosters before a relay records a reading without reports | Not built. It changes nothing while the liar alone is heard, and silent sources would hold each such reading for 3.5 s |
+| Leave the leaping reading a gap, in the relay and in the protocol | Not built. It takes two mechanisms, and the protocol has no round by which to accept a true leap |
+| **Record it, and close the archive's gate** | Chosen |
+
+**Test.** `a_reading_that_leaps_waits_for_the_roster_that_a_lying_witness_hides`, and two of true leaps, in `crates/relay/tests/relay/calibration.rs`.
+
+**Cost.** A true leap of over 10 m stops a server's levels for one round trip, unless it holds the reports. One that hears no quorum and gets no reports stays so.
+
+**Left.** A change of datum of under 10 m, a server with no earlier reading (`known_issue_a_lying_witness_gets_no_reading_served…`), and one that restarts after the leap and still hears only the liar. In the first two, an honest witness that is heard alone sends the very same bytes.
