@@ -164,6 +164,23 @@ def test_a_relay_without_stages_stands_in_for_none_that_has_them(tmp_path):
         assert checked.returncode and "residents have no source" in checked.stdout
 
 
+def test_a_relay_whose_file_lacks_the_stages_stands_in_for_no_silent_one(tmp_path):
+    with commissioned(tmp_path, ("relay1", "relay2")) as basin:
+        without = re.sub("stages = .*", "stages = []", RESIDENTS)
+        for relay, settings in ("relay1", RESIDENTS), ("relay2", without):
+            config = basin.config(relay)
+            config.with_name("pins").joinpath("residents.toml").write_text(settings)
+            config.write_text('residents = "pins/residents.toml"\n' + config.read_text())
+            basin.join(relay)
+            wait_for("its page", lambda it=relay: status_of(basin.url("/alerts.atom", it)) == 200)
+        wait_for(
+            "a passing check", lambda: not basin.attempt("fleet", "desk", "--check").returncode
+        )
+        basin.kill("relay1")
+        checked = basin.attempt("fleet", "desk", "--check")
+        assert checked.returncode and "residents have no source" in checked.stdout
+
+
 @pytest.mark.parametrize("listed", ["r01", "r02"])
 def test_a_reach_that_has_no_stages_by_design_keeps_its_source_when_a_relay_dies(tmp_path, listed):
     with commissioned(tmp_path, ("relay1", "relay2")) as basin:

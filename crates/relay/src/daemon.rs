@@ -249,12 +249,30 @@ impl Relay {
         reaches.iter().for_each(|it| it.archive.set_process_fault(fault.clone()));
         let mut fallback = None;
         if let Some(settings) = settings.clone() {
+            let cache = settings.alerts.as_ref().and_then(|it| it.public_url.clone());
+            // The example's address, if it is left in the file, is nobody's cache.
+            let is_a_cache = |url: &String| !url.trim_end_matches('/').ends_with(".example.org");
+            if let Some(cache) = cache.filter(|it| is_a_cache(it) && !config.peers.is_empty()) {
+                let kept = |it: &Reach| {
+                    ReportRetention::new(it.archive.clone(), config, None).kept_epochs()
+                };
+                let reaches = reaches.iter().map(|it| (it.clone(), kept(it))).collect();
+                let (client, servers) =
+                    (self.services.client.clone(), (cache, config.peers.clone()));
+                alerting.spawn(crate::peers::turn_to_the_cache(client, servers, reaches));
+            }
             let residents = Residents::new(settings, &config.http, &self.alerts, self.archives());
             server = server.routes(residents.routes().merge(stage_routes.unwrap_or_default()));
-            server = server.for_residents();
+            let unstaged = &self.stages.unstaged_at_peers;
+            server = server.for_residents(unstaged.clone());
             fallback = Some(residents.fallback());
             for peer in &config.peers {
                 let (client, borrower) = (self.services.client.clone(), residents.borrower());
+                alerting.spawn(crate::peers::hear_of_stages(
+                    client.clone(),
+                    peer.clone(),
+                    unstaged.clone(),
+                ));
                 alerting.spawn(crate::peers::borrow_alerts(client, peer.clone(), borrower));
             }
             alerting.spawn(residents.watch());

@@ -4,19 +4,24 @@
 //! that any of them has. A peer is trusted no more than a witness: all that it sends proves itself. It
 //! never counts as a witness that is heard, so it cannot make a relay believe that it has caught up.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use basin_api::ReportedEvents;
 use basin_api::client::{Client, ClientError};
 use basin_api::wire::ProofJson;
+use basin_reading::ReachId;
 use basin_residents::{AlertMemory, Borrower};
+use basin_server::UnstagedAtPeers;
 use bytes::Bytes;
+use futures_util::future::join_all;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use crate::follow::{admit, rest_after};
 use crate::notices::next_beat;
-use crate::reach::{Fault, Reach};
+use crate::reach::{Fault, Reach, lock};
 use crate::{key_proof, mend, reports};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(8);
@@ -58,6 +63,53 @@ pub async fn borrow_alerts(client: Client, peer: String, borrower: Borrower) {
         for id in borrower.lacking() {
             borrower.take(id, &peer, &ask(&client, &peer, format!("/alerts/{id}/entries")).await);
             sleep(EVENT_PAUSE).await;
+        }
+        sleep(RETRY).await;
+    }
+}
+
+/// Keeps a peer's last word on the reaches for which it has no flood stages. Once the peer is silent, nothing
+/// else can tell `basin fleet` whether residents have lost their warnings. Never returns.
+pub async fn hear_of_stages(client: Client, peer: String, unstaged: UnstagedAtPeers) {
+    #[derive(serde::Deserialize)]
+    struct Health {
+        #[serde(default)]
+        without_stages: BTreeSet<String>,
+    }
+    loop {
+        let answer = ask(&client, &peer, "/healthz".into()).await;
+        if let Ok(Health { mut without_stages }) = serde_json::from_slice(&answer) {
+            without_stages.retain(|it| it.parse().is_ok_and(|id: ReachId| id.to_string() == *it));
+            lock(&unstaged).insert(peer.clone(), without_stages);
+        }
+        sleep(RETRY).await;
+    }
+}
+
+/// While no peer answers, takes the reaches whose witnesses it does not hear from the cache, which may still reach
+/// a peer. Otherwise each relay could be the newer on some reach, and the cache's feed would lack a flood.
+/// Never returns.
+pub async fn turn_to_the_cache(
+    client: Client,
+    (cache, peers): (String, Vec<String>),
+    reaches: Vec<(Arc<Reach>, u64)>,
+) {
+    let (mut tasks, mut followed) = (JoinSet::new(), BTreeMap::<usize, AbortHandle>::new());
+    loop {
+        let is_cut_off = |at: &usize| reaches[*at].0.lacks.borrow().witnesses;
+        let mut wanted = BTreeSet::from_iter((0..reaches.len()).filter(is_cut_off));
+        if !wanted.is_empty() {
+            let answers =
+                join_all(peers.iter().map(|it| ask(&client, it, "/healthz".into()))).await;
+            wanted.retain(|_| answers.iter().all(Bytes::is_empty));
+        }
+        followed.extract_if(.., |at, _| !wanted.contains(at)).for_each(|(_, task)| task.abort());
+        while tasks.try_join_next().is_some() {}
+        for at in wanted {
+            let (reach, report_epochs) = reaches[at].clone();
+            followed
+                .entry(at)
+                .or_insert_with(|| tasks.spawn(run(reach, cache.clone(), report_epochs)));
         }
         sleep(RETRY).await;
     }

@@ -19,7 +19,7 @@ use basin_archive::Archive;
 use basin_reading::warning::Warning;
 use basin_reading::{Datum, Epoch, ReachId};
 use basin_residents::{Config, Place, StagesByDatum};
-use basin_server::{Cache, Refusal, Segments};
+use basin_server::{Cache, Refusal, Segments, UnstagedAtPeers};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
@@ -38,12 +38,17 @@ pub struct Stages {
     pub memory: Memory,
     /// Rings when some reach's readings have moved to another datum, or the remembered stages have been read late.
     pub outdated: Arc<Notify>,
+    pub unstaged_at_peers: UnstagedAtPeers,
 }
 
 impl Stages {
     pub fn open(pin_dir: &Path) -> Self {
         let outdated = Arc::<Notify>::default();
-        Self { memory: Memory::open(pin_dir, outdated.clone()), outdated }
+        Self {
+            memory: Memory::open(pin_dir, outdated.clone()),
+            outdated,
+            unstaged_at_peers: Arc::default(),
+        }
     }
 
     /// The settings to go by now, with each reach's stages on one datum, and the route that lists them all.
@@ -112,7 +117,7 @@ impl Stages {
         }
         let chosen = stated.on(datum).cloned();
         let usable = chosen.clone().map(|it| place.with_only(it)).or(last);
-        *place = place.with_only(chosen.unwrap_or_else(|| place.own_stages()));
+        *place = place.on_one_of(chosen.unwrap_or_else(|| place.own_stages()), stated);
         let usable = usable.filter(|it| !it.stages.is_empty());
         self.memory.set(place.reach, Remembered { usable, crossings: None });
         let fault = place.datum_fault(roster);

@@ -112,6 +112,9 @@ pub struct Place {
     /// The levels of the same stages on each further datum, by its name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub datums: BTreeMap<String, Levels>,
+    /// Once a relay has chosen the datum of its readings: all the stages on the others, for earlier readings.
+    #[serde(skip)]
+    pub other_datums: Vec<crate::DatumStages>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -226,6 +229,7 @@ impl Place {
             all_clear_after_s: 0,
             stages,
             datums,
+            other_datums: Vec::new(),
         }
     }
 
@@ -238,7 +242,7 @@ impl Place {
         [false, true].map(|notify_only| {
             let mut own = self.own_stages();
             own.stages.retain(|it| it.notify_only == notify_only);
-            self.with_only(own)
+            Self { other_datums: self.other_datums.clone(), ..self.with_only(own) }
         })
     }
 

@@ -4,7 +4,6 @@
 //! then lies. So the authority states its stages for each datum. A reading on a datum without stages is like
 //! silence: it neither raises a warning nor ends one.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use basin_api::wire::text;
@@ -80,7 +79,15 @@ impl Place {
 
     /// The place with these stages and no others.
     pub fn with_only(&self, DatumStages { datum, stages, usual_mm }: DatumStages) -> Self {
-        Self { datum, stages, usual_mm, datums: BTreeMap::new(), ..self.clone() }
+        let (datums, other_datums) = Default::default();
+        Self { datum, stages, usual_mm, datums, other_datums, ..self.clone() }
+    }
+
+    /// The place with the stages that are chosen, which keeps the others for readings on their datums.
+    pub fn on_one_of(&self, chosen: DatumStages, stated: &StagesByDatum) -> Self {
+        let other_datums =
+            stated.datums.iter().filter(|it| it.datum != chosen.datum).cloned().collect();
+        Self { other_datums, ..self.with_only(chosen) }
     }
 
     pub(crate) fn check_datums(&self) -> Result<(), String> {

@@ -1,7 +1,7 @@
 //! What operators use: health, metrics, status, and handing in orders.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::Json;
@@ -13,7 +13,7 @@ use basin_api::Sample;
 use basin_api::wire::{
     Encoded, HealthJson, MAX_HEALTH_PER_ANSWER, ReportedJson, StatusJson, Verdict,
 };
-use basin_archive::{Archive, DiskSpace};
+use basin_archive::{Archive, DiskSpace, lock};
 use basin_reading::warning::{Code, Warning};
 use basin_reading::{Epoch, Outcome, ReachId};
 use bytes::Bytes;
@@ -32,6 +32,9 @@ const RECENT_EPOCHS: u64 = 720;
 const MAX_ORDER_BYTES: usize = 65 * 1024;
 const ORDER_WAIT: Duration = Duration::from_secs(5);
 
+/// By each peer's address, the reaches for which that relay last said that it has no flood stages.
+pub type UnstagedAtPeers = Arc<Mutex<BTreeMap<String, BTreeSet<String>>>>;
+
 /// A warning is no cause to take a server out of service, so it changes only the body.
 pub async fn health(State(api): State<Arc<Api>>) -> Response {
     let (status, mut body) = verdict(&api);
@@ -40,8 +43,8 @@ pub async fn health(State(api): State<Arc<Api>>) -> Response {
     if !unwarned.is_empty() {
         body["without_stages"] = unwarned.into();
     }
-    if api.is_relay() && !api.has_residents {
-        body["without_residents"] = true.into();
+    if let Some(at_peers) = api.unstaged_at_peers.as_deref().map(lock).filter(|it| !it.is_empty()) {
+        body["peers_without_stages"] = json!(*at_peers);
     }
     Cache::Never.on((status, Json(body)))
 }

@@ -68,3 +68,24 @@ fn a_peer_that_is_no_address_stops_the_start() {
         assert!(error.contains(&format!("`peers` has {peer:?}")), "{error}");
     }
 }
+
+#[tokio::test]
+async fn a_relay_that_reaches_neither_witness_nor_peer_takes_a_flood_from_the_cache() {
+    let mut rig = Rig::of(Group::unhurried(), 2, 5);
+    rig.start(0..1);
+    let [mut cache, silent_peer] = [1, 2].map(|it| Node::new(it, rig.group.schedule));
+    cache.learn(&rig.rosters);
+    cache.archive.publish_key(rig.witnesses[0].archive.keyed().unwrap());
+    cache.catch_up();
+    cache.serve();
+    rig.witnesses.iter_mut().for_each(Node::fall_silent);
+    let example = include_str!("../../../../examples/residents.toml");
+    let settings =
+        example.replace("https://river.example.org", &format!("http://{}", cache.member.http));
+    let path = rig.config.pid_file.with_file_name("residents.toml");
+    std::fs::write(rig.config.residents.insert(path), settings).unwrap();
+    rig.config.peers = vec![silent_peer.member.http.clone()];
+    let (relay, flood) = (rig.relay(), rig.group.reading_of(rig.first_epoch, 6500));
+    cache.record(&[flood]);
+    relay.until_holding(flood).await;
+}

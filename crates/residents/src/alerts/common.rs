@@ -135,6 +135,11 @@ impl Common {
         (epoch < self.next).then(|| self.bearings[run].1)
     }
 
+    /// Whether the walk began after this epoch.
+    pub fn has_left_out(&self, epoch: Epoch) -> bool {
+        epoch < self.next && self.bearing_of(epoch).is_none()
+    }
+
     /// The earliest of these epochs that proves something else than when the walk passed it.
     pub fn first_changed(
         &self,

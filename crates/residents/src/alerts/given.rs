@@ -115,8 +115,10 @@ impl Given {
         self.alerts.back().filter(|it| it.is_warning())
     }
 
-    pub(super) fn was_ever_due(&self, common: &Alert) -> bool {
-        self.settings.as_ref().is_none_or(|(_, since_ms)| common.heading().sent_ms >= *since_ms)
+    /// The stages of a new datum were due from its first reading, though the relay only took them at `new_datum_ms`.
+    pub(super) fn was_ever_due(&self, common: &Alert, new_datum_ms: Option<u64>) -> bool {
+        let due_ms = common.heading().sent_ms.max(new_datum_ms.unwrap_or(0));
+        self.settings.as_ref().is_none_or(|(_, since_ms)| due_ms >= *since_ms)
     }
 
     /// Where the common alerts that lead on from the last message begin.
@@ -131,7 +133,7 @@ impl Given {
         let begins_a_later_flood = |it: &Alert| {
             it.begins_a_flood
                 && Some(it.reading.time_ms) > last_ms
-                && self.was_ever_due(it)
+                && self.was_ever_due(it, None)
                 && ends_each_all_clear(it)
         };
         let first = match self.warning() {
@@ -258,7 +260,7 @@ impl Given {
         theirs.is_some_and(|theirs| {
             let names_it = |it: &Alert| it.is(theirs) || it.references.contains(theirs.heading());
             theirs.is_unexpired(at.now_ms)
-                && self.was_ever_due(theirs)
+                && self.was_ever_due(theirs, None)
                 && common.course.latest.map(|it| it.time_ms)
                     == self.course.latest.map(|it| it.time_ms)
                 && !self.alerts.iter().any(names_it)

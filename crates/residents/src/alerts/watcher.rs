@@ -8,8 +8,9 @@ use basin_archive::{Archive, Gains, RECENT_REPORT_EPOCHS};
 use basin_reading::Epoch;
 
 use super::common::{Common, LOOK_BACK_EPOCHS, outcomes};
+use super::earlier::walk_earlier_datums;
 use super::given::{Given, Moment};
-use super::message::{EXPIRE_MS, Settings};
+use super::message::{Alert, EXPIRE_MS, Settings};
 use super::peers::Heard;
 use crate::evidence::Evidence;
 use crate::notices::Teller;
@@ -34,6 +35,8 @@ pub struct Watcher {
     settings: Settings,
     archive: Archive,
     common: Option<Common>,
+    /// The alerts that changed the stage on earlier datums, of which the agency may not have heard.
+    earlier: Vec<Alert>,
     gains: Gains,
     /// The earliest epoch that has come to prove something else since `common` passed it.
     changed: Option<Epoch>,
@@ -61,6 +64,7 @@ impl Watcher {
             changed: None,
             archive,
             common,
+            earlier: Vec::new(),
             waiting_since_ms,
             derived_ms: 0,
             news_ms: 0,
@@ -122,14 +126,31 @@ impl Watcher {
         let (gains, duty) = (self.gains.take(), self.teller.as_ref().and_then(Teller::duty));
         let changed = |it: &Common| it.first_changed(&self.settings, duty, &self.archive, &gains);
         self.changed = self.changed.into_iter().chain(self.common.as_ref().and_then(changed)).min();
+        self.note_late_evidence(&gains);
         let latest = self.newest_evidence(&gains, clock_ms, uptime_ms);
         self.judge(latest, clock_ms, uptime_ms);
         if let Some(teller) = &mut self.teller {
             teller.heard_ms = latest.map(|it| it.time_ms);
             let changes = self.common.iter().flat_map(Common::changes);
-            let changes = Vec::from_iter(changes.filter(|it| self.given.was_ever_due(it)));
-            teller.note_alerts(&self.given, &changes, clock_ms);
+            let new_datum_ms = teller.ledger().new_datum_ms;
+            let changes = changes.filter(|it| self.given.was_ever_due(it, new_datum_ms));
+            teller.note_alerts(
+                &self.given,
+                &Vec::from_iter(self.earlier.iter().chain(changes)),
+                clock_ms,
+            );
         }
+    }
+
+    /// The feed has no use for evidence from before its walk, but the agency must hear of a crest in it.
+    fn note_late_evidence(&mut self, gains: &BTreeSet<Epoch>) {
+        let (Some(teller), schedule) = (&mut self.teller, self.archive.schedule()) else { return };
+        let Some(first) = teller.kept_from_ms().map(|it| schedule.epoch_at(it)) else { return };
+        let is_left_out =
+            |it: &Epoch| self.common.as_ref().is_none_or(|walk| walk.has_left_out(*it));
+        let left_out = gains.range(first..).next().copied().filter(is_left_out);
+        self.changed = self.changed.into_iter().chain(left_out).min();
+        self.changed.inspect(|it| teller.look_back_to(schedule.tick_ms(*it)));
     }
 
     fn judge(&mut self, latest: Option<Evidence>, clock_ms: u64, uptime_ms: u64) {
@@ -211,6 +232,9 @@ impl Watcher {
         }
         let common = self.common.get_or_insert_with(|| {
             (self.derived_ms, self.changed) = (uptime_ms, None);
+            if let Some(teller) = teller {
+                self.earlier = walk_earlier_datums(settings, archive, from, teller);
+            }
             Common::from_before(settings, archive, from)
         });
         common.read_up_to(settings, archive, latest, teller.as_mut());

@@ -14,6 +14,9 @@ use crate::course::{height, is_still_at, next_stage};
 use crate::evidence::Evidence;
 use crate::{AlertStatus, Place, Stage, words};
 
+/// Evidence that comes so late still causes notices.
+const REMEMBERED_MS: u64 = 14 * 86_400_000;
+
 /// What the agency has been told.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -26,7 +29,11 @@ pub struct Ledger {
     turns: Vec<Turn>,
     /// The readings before this time are done with. After an absence, the course is derived from here.
     judged_ms: Option<u64>,
+    /// It holds all that was told of the readings from this time on, so late evidence can take `judged_ms` back here.
+    kept_from_ms: Option<u64>,
     ladder: Option<Ladder>,
+    /// When the relay went over to the stages of the present datum.
+    pub new_datum_ms: Option<u64>,
     /// The time of the first reading since the ladder changed. New stages cause no notice for the past.
     ladder_from_ms: Option<u64>,
     /// The ladder before that, and the time from which it judges the readings that the relay has missed.
@@ -99,7 +106,9 @@ impl Teller {
             None => ledger.take_over_format_10(&subject, now_ms),
             Some(old) if *old == ladder => {}
             // No reading on a new datum has been held against other stages.
-            Some(old) if old.datum != ladder.datum => ledger.former = None,
+            Some(old) if old.datum != ladder.datum => {
+                (ledger.former, ledger.new_datum_ms) = (None, Some(now_ms))
+            }
             Some(old) => {
                 if let Some(from_ms) = ledger.ladder_from_ms.take() {
                     let untold_ms = ledger.turns.last().map_or(0, |it| it.time_ms + 1);
@@ -139,16 +148,45 @@ impl Teller {
         let ledger = &mut self.ledger;
         ledger.ladder_from_ms.get_or_insert(latest_ms);
         let judged_ms = ledger.judged_ms.get_or_insert(latest_ms);
+        let kept_from_ms = ledger.kept_from_ms.get_or_insert(*judged_ms);
         let (looked_ms, newest_ms) = *self.looked.get_or_insert((uptime_ms, 0));
         if uptime_ms >= looked_ms + RENEW_MS {
             self.looked = Some((uptime_ms, latest_ms));
             let window_ms = latest_ms.saturating_sub(EXPIRE_MS);
             *judged_ms = newest_ms.min(window_ms).max(*judged_ms);
-            ledger.alerts.retain(|it| it.0 >= window_ms.min(*judged_ms));
-            let done = ledger.turns.partition_point(|it| it.time_ms < *judged_ms);
+            let oldest_ms = latest_ms.saturating_sub(REMEMBERED_MS);
+            *kept_from_ms = oldest_ms.min(*judged_ms).max(*kept_from_ms);
+            ledger.alerts.retain(|it| it.0 >= window_ms.min(*kept_from_ms));
+            let done = ledger.turns.partition_point(|it| it.time_ms < *kept_from_ms);
             ledger.turns.drain(..done.saturating_sub(1));
         }
         *judged_ms
+    }
+
+    /// The time of the earliest reading whose late evidence it can still tell of.
+    pub fn kept_from_ms(&self) -> Option<u64> {
+        self.ledger.kept_from_ms
+    }
+
+    /// The reading of this time has gained evidence, so it must be shown the readings from there again.
+    pub fn look_back_to(&mut self, time_ms: u64) {
+        let from_ms = self.ledger.kept_from_ms.map(|it| it.max(time_ms));
+        if from_ms.is_some() && from_ms < self.ledger.judged_ms {
+            (self.ledger.judged_ms, self.looked) = (from_ms, None);
+        }
+    }
+
+    /// The places with the public stages and the duty officer's, on each other datum that has stages.
+    pub fn other_datums(&self) -> Vec<[Place; 2]> {
+        let place = &self.subject.place;
+        place.other_datums.iter().map(|it| place.with_only(it.clone()).public_and_duty()).collect()
+    }
+
+    /// Lets `show` give it readings on an earlier datum, which it holds against that datum's stages.
+    pub fn on_another_datum(&mut self, duty: Place, show: impl FnOnce(&mut Self)) {
+        let own = (std::mem::replace(&mut self.subject.place, duty), self.former_place.take());
+        show(self);
+        (self.subject.place, self.former_place) = own;
     }
 
     /// Takes a reading for the duty officer's stages. Those before `datum_from_ms` are on another datum.

@@ -3,7 +3,7 @@
 //! Each relay gets two requests, however many reaches it serves, and all are asked at once. So relays
 //! that hang add [`PATIENCE`] at most. Only one that says that it cannot warn is asked again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::Duration;
 
@@ -51,7 +51,7 @@ struct Health {
     warning_codes: Vec<Code>,
     failing: Option<BTreeSet<String>>,
     without_stages: BTreeSet<String>,
-    without_residents: bool,
+    peers_without_stages: BTreeMap<String, BTreeSet<String>>,
 }
 
 #[derive(Deserialize)]
@@ -107,10 +107,14 @@ impl Relays {
             let own = Vec::from_iter(self.0.iter().filter(|(it, _)| it.may_serve(reach)));
             let answers = Vec::from_iter(own.iter().filter_map(|(_, it)| it.as_ref()));
             let has_stages = |it: &&Answer| it.staged.contains(&view.reach);
-            // A reach may have no stages by design. A relay's settings for residents show that, or
-            // else the word of all relays.
-            let is_unknown =
-                answers.len() < own.len() && answers.iter().all(|it| it.health.without_residents);
+            // A reach may have no stages by design. Of a silent relay, only its peers can show that.
+            let had_none = |relay: &Relay| {
+                let mut said = answers
+                    .iter()
+                    .filter_map(|it| it.health.peers_without_stages.get(&relay.address));
+                said.any(|it| it.contains(&view.reach))
+            };
+            let is_unknown = own.iter().any(|(relay, answer)| answer.is_none() && !had_none(relay));
             let needs_stages = is_unknown || answers.iter().any(has_stages);
             let sound = answers.iter().filter(|it| it.sound.contains(&view.reach));
             let up = sound.filter(|it| !needs_stages || has_stages(it)).count();

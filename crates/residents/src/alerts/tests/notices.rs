@@ -16,6 +16,8 @@ pub struct Agency {
     pub relay: Relay,
     pub outbox: Outbox,
     pub settings: String,
+    /// That of the newest reading, if the settings state further ones.
+    datum: Option<basin_reading::Datum>,
 }
 
 impl Agency {
@@ -26,15 +28,23 @@ impl Agency {
     pub fn with(config: &str) -> Self {
         let mut relay = Relay::new();
         relay.start_with(Given::default(), config, 0);
-        let mut agency = Self { relay, outbox: Outbox::default(), settings: config.into() };
+        let mut agency =
+            Self { relay, outbox: Outbox::default(), settings: config.into(), datum: None };
         agency.reload(0);
         agency
     }
 
+    /// As a relay chooses the stages.
+    fn place(&self) -> crate::Place {
+        let place = Config::parse(&self.settings).unwrap().place(ReachId(7));
+        let stated = place.stages_by_datum();
+        let chosen = self.datum.as_ref().and_then(|it| stated.on(Some(it)));
+        chosen.map_or(place.clone(), |it| place.on_one_of(it.clone(), &stated))
+    }
+
     fn subject(&self) -> Subject {
-        let config = Config::parse(&self.settings).unwrap();
-        let [_, place] = config.place(ReachId(7)).public_and_duty();
-        Subject { place, status: config.alerts.unwrap().status }
+        let [_, place] = self.place().public_and_duty();
+        Subject { place, status: Config::parse(&self.settings).unwrap().alerts.unwrap().status }
     }
 
     pub fn run(&mut self, minute: u64) {
@@ -49,7 +59,12 @@ impl Agency {
     }
 
     pub fn reload(&mut self, minute: u64) {
-        self.relay.restart(&self.settings, minute);
+        let (usual, [place, _]) = (settings(&self.settings), self.place().public_and_duty());
+        let (settings, relay) =
+            (Settings::new(&usual.title, usual.issuer, &place), &mut self.relay);
+        let given = relay.watcher.given.clone();
+        relay.watcher = Watcher::new(settings, relay.archive.clone(), given, time_ms(minute));
+        relay.uptime_ms = 0;
         let teller = Teller::new(self.subject(), self.outbox.ledger.clone(), time_ms(minute));
         self.relay.watcher.teller = Some(teller);
     }
@@ -244,6 +259,85 @@ fn a_flood_during_a_long_absence_is_told_however_slowly_it_is_copied() {
     told.sort_by_key(|it| it.0 == Kind::Stage);
     let stages = Vec::from_iter(told.into_iter().map(|it| it.1));
     assert_eq!(stages, [Some("Flood".into()), None, major()]);
+}
+
+#[test]
+fn a_crest_is_told_once_though_its_evidence_comes_many_hours_late() {
+    for restarts in [false, true] {
+        let mut agency = Agency::new();
+        agency.flow(0..10, CALM_MM);
+        agency.flow(10..12, MAJOR_MM);
+        agency.flow(12..20, CALM_MM);
+        (22..400).for_each(|it| agency.flow(it..it + 1, CALM_MM));
+        if restarts {
+            agency.restart(400);
+            agency.run(400);
+        }
+        agency.take();
+        agency.relay.learn(20..22, MAJOR_MM);
+        (400..402).for_each(|it| agency.flow(it..it + 1, CALM_MM));
+        let (flood, told) = (Some("Flood".into()), agency.told());
+        let crests = Vec::from_iter(told.iter().filter(|it| it.1.is_some()).cloned());
+        assert_eq!(crests, [(Kind::Alert, flood, true), (Kind::Stage, major(), true)]);
+        assert_eq!(told.last(), Some(&(Kind::Stage, None, false)));
+        agency.restart(402);
+        (402..600).for_each(|it| agency.flow(it..it + 1, CALM_MM));
+        assert_eq!(agency.told(), []);
+    }
+}
+
+#[test]
+fn a_new_relay_tells_of_no_crest_from_before_its_time() {
+    let mut agency = Agency::new();
+    (400..402).for_each(|it| agency.flow(it..it + 1, CALM_MM));
+    for (minutes, level_mm) in [(12..400, CALM_MM), (10..12, MAJOR_MM), (0..10, CALM_MM)] {
+        agency.relay.learn(minutes, level_mm);
+    }
+    (402..404).for_each(|it| agency.flow(it..it + 1, CALM_MM));
+    assert_eq!(agency.told(), []);
+}
+
+#[test]
+fn a_crest_is_told_though_the_relay_was_down_until_after_a_change_of_datum() {
+    use super::datum::{ZERO_MM, calibrate};
+    for is_copied_late in [false, true] {
+        let line = "datums.NAVD88 = { stages_mm = [415000, 416000, 418000] }";
+        let mut agency = Agency::with(&format!("{}{line}", config()));
+        agency.flow(0..10, CALM_MM);
+        agency.datum = calibrate(&agency.relay).annex.datum;
+        let copy = |relay: &Relay| {
+            for (minutes, level_mm) in [(14..20, CALM_MM), (12..14, MAJOR_MM), (10..12, CALM_MM)] {
+                relay.learn(minutes, level_mm);
+            }
+        };
+        agency.restart(30);
+        if is_copied_late {
+            agency.flow(20..31, ZERO_MM + CALM_MM);
+        }
+        copy(&agency.relay);
+        agency.flow(20..32, ZERO_MM + CALM_MM);
+        let told = Vec::from_iter(agency.told().into_iter().map(|it| (it.0, it.1)));
+        let (alert, stage) = (Kind::Alert, Kind::Stage);
+        let flood = Some("Flood".into());
+        assert_eq!(told, [(alert, flood), (stage, major()), (alert, None), (stage, None)]);
+        agency.restart(32);
+        agency.flow(32..34, ZERO_MM + CALM_MM);
+        assert_eq!(agency.told(), []);
+    }
+}
+
+#[test]
+fn a_public_crest_on_a_datum_that_came_during_an_absence_is_told() {
+    use super::datum::{ZERO_MM, calibrate};
+    let line = "datums.NAVD88 = { stages_mm = [415000, 416000, 418000] }";
+    let mut agency = Agency::with(&format!("{}{line}", config()));
+    agency.flow(0..20, CALM_MM);
+    agency.datum = calibrate(&agency.relay).annex.datum;
+    agency.restart(200);
+    agency.relay.learn(20..22, ZERO_MM + CALM_MM);
+    agency.relay.learn(22..24, ZERO_MM + 5000);
+    agency.flow(24..201, ZERO_MM + CALM_MM);
+    assert_eq!(agency.told()[0], (Kind::Alert, Some("Flood".into()), true));
 }
 
 #[test]
