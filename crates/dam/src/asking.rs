@@ -45,15 +45,6 @@ impl Source {
         }
     }
 
-    /// Asks the time whenever a controller's poll waits for it.
-    pub async fn ask_for_polls(self, mut polls: watch::Receiver<()>) {
-        while polls.changed().await.is_ok() {
-            if let Ok(answers) = self.fetch_answers(&self.client).await {
-                self.report(News::Witnesses { voucher: None, answers: Some(answers) }).await.ok();
-            }
-        }
-    }
-
     /// Reports whatever it gets: a source that lacks the voucher may still reach the witnesses.
     async fn ask(&self, client: &Client) -> Result<()> {
         let (voucher, answers) = tokio::join!(self.fetch_voucher(), self.fetch_answers(client));

@@ -21,8 +21,6 @@ use crate::registers::Panel;
 const MAX_CONNECTIONS: usize = 32;
 /// A controller that lost power leaves its connection open. One that is alive asks more often.
 const ABANDONED_AFTER: Duration = Duration::from_secs(60);
-/// Controllers commonly give an answer a second.
-const WITNESS_WAIT: Duration = Duration::from_millis(900);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 // From the Modbus application protocol, V1.1b3.
@@ -44,7 +42,7 @@ struct Connection {
     task: JoinHandle<io::Result<()>>,
 }
 
-pub async fn serve(listener: TcpListener, panel: watch::Receiver<Panel>, polls: watch::Sender<()>) {
+pub async fn serve(listener: TcpListener, panel: watch::Receiver<Panel>) {
     let mut connections = Vec::<Connection>::new();
     loop {
         let (stream, client) = match listener.accept().await {
@@ -63,7 +61,7 @@ pub async fn serve(listener: TcpListener, panel: watch::Receiver<Panel>, polls: 
             }
         }
         let (heard, last_heard) = watch::channel(Instant::now());
-        let task = tokio::spawn(converse(stream, panel.clone(), heard, polls.clone()));
+        let task = tokio::spawn(converse(stream, panel.clone(), heard));
         connections.push(Connection { address: client.ip(), last_heard, task });
     }
 }
@@ -83,9 +81,8 @@ fn first_to_go(open: &[(IpAddr, Duration)]) -> Option<usize> {
 /// Answers until the client leaves or sends something that is not Modbus. Any unit number will do.
 async fn converse(
     mut stream: TcpStream,
-    mut panel: watch::Receiver<Panel>,
+    panel: watch::Receiver<Panel>,
     heard: watch::Sender<Instant>,
-    polls: watch::Sender<()>,
 ) -> io::Result<()> {
     loop {
         let mut header = [0; 7];
@@ -97,15 +94,7 @@ async fn converse(
         stream.read_exact(request).await?;
         heard.send_replace(Instant::now());
 
-        let polled_ms = Clocks::read().up_ms;
-        polls.send_replace(());
-        let is_answered = |it: &Panel| it.reaches.iter().all(|it| it.time.answered_ms >= polled_ms);
-        tokio::time::timeout(WITNESS_WAIT, panel.wait_for(is_answered)).await.ok();
-        let mut shown = panel.borrow().clone();
-        for status in shown.reaches.iter_mut().filter(|it| it.time.answered_ms < polled_ms) {
-            status.time = status.time.unverified();
-        }
-        let answer = answer(request[0], &request[1..], &shown, Clocks::read());
+        let answer = answer(request[0], &request[1..], &panel.borrow(), Clocks::read());
         let header = [id_high, id_low, 0, 0, 0, 1 + answer.len() as u8, unit];
         stream.write_all(&[&header[..], &answer].concat()).await?;
     }

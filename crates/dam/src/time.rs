@@ -57,8 +57,6 @@ pub struct Time {
     bound: Option<Bound>,
     floor: Option<Floor>,
     last_look: Clocks,
-    /// The uptime at which the dam drew the newest nonce that an honest witness has surely answered.
-    pub answered_ms: u64,
 }
 
 impl Time {
@@ -123,11 +121,7 @@ impl Bounds {
         let mut bounds = Vec::from_iter(self.witnesses.values().flatten().map(|it| it.tightest));
         bounds.sort_by_key(|bound| bound.at(self.last_look.up_ms));
         let lowest_honest = self.quorum().one_honest().saturating_sub(1);
-        let mut asked_ms =
-            Vec::from_iter(self.witnesses.values().flatten().map(|it| it.last_asked_ms));
-        asked_ms.sort_unstable();
         Time {
-            answered_ms: asked_ms.into_iter().nth_back(lowest_honest).unwrap_or(0),
             bound: bounds.get(lowest_honest).copied(),
             floor: self.floor,
             last_look: self.last_look,
