@@ -130,3 +130,28 @@ fn h1_one_witness_at_a_time_fetches_a_permit_that_all_hold() {
     let sent = count(&mut stuck().0, is_a_permit);
     assert!((1..=2 * 3 * EPOCHS).contains(&sent), "{sent}");
 }
+
+#[test]
+fn t1_stations_of_a_reach_whose_epochs_are_missed_do_not_ask_for_the_time() {
+    let asks = |it: &Message| matches!(it, Message::Position(it) if it.asks_the_time);
+    assert_eq!(count(&mut stuck().0, asks), 0);
+}
+
+#[test]
+fn h1_a_client_that_asks_for_the_unsigned_epoch_begins_no_search() {
+    let is_a_request = |it: &Message| {
+        use history::Message::{Fetch, FetchOutcomes};
+        matches!(it, Message::History(Fetch(_) | FetchOutcomes(_)))
+    };
+    let requests = [0, 2].map(|questions| {
+        let (mut world, epoch) = stuck();
+        let witnesses = world.ids(Role::Witness);
+        let sent = world.tap(move |_, message| is_a_request(&message).then_some(()));
+        for _ in 0..2 * EPOCHS {
+            witnesses[..questions].iter().for_each(|id| _ = world.ask(*id, epoch));
+            world.run_for_ms(world.plan.period_ms / 2);
+        }
+        sent.take().len()
+    });
+    assert_eq!(requests[0], requests[1]);
+}

@@ -70,6 +70,7 @@ impl Needs {
             ToStation::Begun { .. }
             | ToStation::Proposal(_, None)
             | ToStation::AskPrevotes(_)
+            | ToStation::AskWaited(_)
             | ToStation::Conflict(_)
             | ToStation::Leftovers { .. } => Self::Nothing,
             _ => Self::All,
@@ -87,6 +88,7 @@ impl Needs {
             | ToWitness::Choosing { .. }
             | ToWitness::Echo(_)
             | ToWitness::AskProposal(_)
+            | ToWitness::PutOff { .. }
             | ToWitness::Rivals(_) => Self::Nothing,
             _ => Self::All,
         }

@@ -52,8 +52,8 @@ pub trait Machine {
         None
     }
 
-    /// B1: whether the open epoch is still unsigned, so that a station must stay in reach. A driver asks
-    /// again after every event.
+    /// B1: whether the open epoch is still unsigned after the wait for reports, so that a station must stay
+    /// in reach. A driver asks again after every event.
     fn awaits_signature(&self) -> bool {
         false
     }

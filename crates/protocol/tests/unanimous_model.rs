@@ -8,6 +8,7 @@
 //!
 //! A station that holds a unanimous permit signs without an echo to that witness. Both stations have
 //! promised to speak up by a set time unless they hold one, which matters only where the witness dies.
+//! At that time they may put the promise off, once.
 #![cfg(test)]
 
 use std::collections::BTreeSet;
@@ -29,6 +30,8 @@ enum Condition {
     ProposalShownToAll,
     AskingAsPromised,
     PromiseThatIsEarlyEnough,
+    PuttingOffReplacesTheTime,
+    PuttingOffTooLateIsAQuestion,
 }
 use Condition::*;
 
@@ -62,6 +65,7 @@ const SCENES: [Scene; 8] =
 enum Message {
     Echo { with_prevotes: bool },
     AskProposal,
+    PutOff,
     AskPrevotes,
     Rival,
     Paged,
@@ -93,6 +97,7 @@ struct Witness {
     /// It leaves out the stations that have not spoken, since their promise was early enough.
     trusts_promises: bool,
     has_asked: [bool; 2],
+    has_put_off: [bool; 2],
     knows_the_roster: bool,
     is_paged: bool,
 }
@@ -104,6 +109,9 @@ struct State {
     is_past: bool,
     /// The time until the stations speak up.
     promised_in: Option<u8>,
+    /// By how much they will then put the promise off, and whether they have.
+    puts_off_by: Option<u8>,
+    is_put_off: bool,
     /// Each with its station, and whether it must arrive before more time passes.
     mail: BTreeSet<(Message, usize, bool)>,
 }
@@ -123,6 +131,7 @@ impl State {
         let (station, witness) = (self.stations[at], self.witness);
         match message {
             Message::Echo { .. } | Message::AskProposal if witness.dies_in == Some(0) => {}
+            Message::PutOff => self.witness.has_put_off[at] = true,
             Message::AskProposal => {
                 self.witness.has_asked[at] = true;
                 if witness.precommitted == Some(1 - at) && witness.joins_in.is_none() {
@@ -170,7 +179,11 @@ impl State {
         self.promised_in = sooner(self.promised_in);
         if self.promised_in.take_if(|it| *it == 0).is_some() && model.has(AskingAsPromised) {
             let silent = (0..2).filter(|at| self.stations[*at].wait.is_none());
-            Vec::from_iter(silent).into_iter().for_each(|at| self.send(Message::AskProposal, at));
+            let silent = Vec::from_iter(silent);
+            self.promised_in = self.puts_off_by.take();
+            self.is_put_off |= self.promised_in.is_some();
+            let word = self.promised_in.map_or(Message::AskProposal, |_| Message::PutOff);
+            silent.into_iter().for_each(|at| self.send(word, at));
         }
         let it = &mut self.witness;
         (it.joins_in, it.dies_in) = (sooner(it.joins_in), sooner(it.dies_in));
@@ -260,8 +273,10 @@ impl Model {
         // It needs no prevote of its own, so this is also a witness that has shed the epoch.
         if it.precommitted.is_none() && !(it.holds[1 - level] && self.has(NoPrecommitBesideARival))
         {
-            next(&|State { witness: it, promised_in, .. }| {
-                it.trusts_promises = promised_in.is_none_or(|it| it + 1 < 3 * DELTA)
+            next(&|State { witness: it, promised_in, is_put_off, .. }| {
+                let is_heard = it.has_put_off[1 - level] && self.has(PuttingOffReplacesTheTime);
+                let known_in = promised_in.filter(|_| !*is_put_off || is_heard);
+                it.trusts_promises = known_in.is_none_or(|it| it + 1 < 3 * DELTA)
                     || !self.has(PromiseThatIsEarlyEnough);
                 (it.precommitted, it.holds[level]) = (Some(level), true);
                 it.has_saved[level] |= self.has(ProposalSavedWithThePrecommit);
@@ -298,9 +313,12 @@ impl Model {
             first.stations.iter_mut().for_each(|it| it.roster_known_for = Some(DELTA));
         }
         // In the other scenes nobody speaks up, and so the witness shows its level to nobody.
-        let promises =
-            if self.scene == Death { vec![Some(1), Some(4 * DELTA)] } else { vec![None] };
-        let with = |promised_in| State { promised_in, ..first.clone() };
+        let times = [Some(1), Some(4 * DELTA)];
+        let promises = match self.scene {
+            Death => [times.map(|it| (it, None)), times.map(|it| (Some(1), it))].concat(),
+            _ => vec![(None, None)],
+        };
+        let with = |(promised_in, puts_off_by)| State { promised_in, puts_off_by, ..first.clone() };
         let mut queue = Vec::from_iter(promises.into_iter().map(with));
         let mut seen = BTreeSet::from_iter(queue.clone());
         while let Some(state) = queue.pop() {
@@ -315,6 +333,10 @@ impl Model {
             }
             self.faults(&state, next);
             for letter @ &(message, at, _) in &state.mail {
+                let is_a_question = message == Message::PutOff
+                    && state.witness.precommitted.is_some()
+                    && self.has(PuttingOffTooLateIsAQuestion);
+                let message = if is_a_question { Message::AskProposal } else { message };
                 next(&|it| {
                     it.mail.remove(letter);
                     it.deliver(message, at);
@@ -362,6 +384,8 @@ fn a6_without_any_one_condition_two_levels_are_signed() {
         (ProposalShownToAll, Death),
         (AskingAsPromised, Death),
         (PromiseThatIsEarlyEnough, Death),
+        (PuttingOffReplacesTheTime, Death),
+        (PuttingOffTooLateIsAQuestion, Death),
     ] {
         let states = Model { witnesses: 5, scene, left_out: Some(condition) }.states();
         assert!(states.iter().any(has_two_readings), "{condition:?} is not needed");

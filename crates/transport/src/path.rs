@@ -19,12 +19,10 @@ const REPAIR_GAP: Duration = Duration::from_millis(3);
 
 /// A dialler that has sent nothing for so long knocks. Any packet keeps a NAT's mapping, and finds
 /// out that the address has changed or the listener has restarted. So reports stand in for knocks.
-pub fn knock_interval(period: Duration, stays_in_reach: bool) -> Duration {
+pub fn knock_interval(period: Duration) -> Duration {
     /// Four may be lost before a mapping of 30 s is.
     const LONGEST: Duration = Duration::from_millis(5800);
-    /// A healthy epoch has no such pause.
-    const IN_REACH: Duration = Duration::from_millis(600);
-    (period * 6 / 5).min(if stays_in_reach { IN_REACH } else { LONGEST })
+    (period * 6 / 5).min(LONGEST)
 }
 
 /// L2: nothing else is sent in a parked reach. A NAT keeps its mapping for 30 s, and so does a listener.
@@ -52,6 +50,14 @@ impl Path {
 
     pub fn sent_at(&self) -> Instant {
         self.sent_at
+    }
+
+    /// When a dialler knocks, unless it sends something else first.
+    pub fn knock_at(&self, period: Duration, in_reach_since: Option<Instant>) -> Instant {
+        /// An epoch that is signed soon after its last call has no such pause.
+        const IN_REACH: Duration = Duration::from_millis(600);
+        let usual = self.sent_at + knock_interval(period);
+        in_reach_since.map_or(usual, |since| usual.min(since.max(self.sent_at) + IN_REACH))
     }
 
     pub fn challenge(&self, source: SocketAddr, out: &mut Outgoing) {

@@ -46,7 +46,10 @@ impl Content {
 fn kind(message: &Message) -> &'static str {
     match message {
         Message::ToWitness(ToWitness::Report { .. }) => "reports",
-        Message::ToWitness(ToWitness::Waited(_) | ToWitness::AskProposal(_)) => "waits",
+        Message::ToWitness(
+            ToWitness::Waited(_) | ToWitness::AskProposal(_) | ToWitness::PutOff { .. },
+        )
+        | Message::ToStation(ToStation::AskWaited(_)) => "waits",
         Message::ToWitness(ToWitness::Echo(_)) => "echoes",
         Message::ToWitness(ToWitness::Signing(_)) => "shares",
         Message::ToStation(ToStation::Proposal(..)) => "proposals",

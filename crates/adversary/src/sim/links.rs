@@ -65,8 +65,7 @@ impl World {
                 let wait_us = if self.network.probing.remove(&(caller, id)) || has_noticed {
                     self.dice.gen_range(0..KNOCK_US)
                 } else {
-                    knock_interval(Duration::from_millis(self.plan.period_ms), false).as_micros()
-                        as u64
+                    knock_interval(Duration::from_millis(self.plan.period_ms)).as_micros() as u64
                 };
                 self.knock_at((caller, id), self.now_us + wait_us);
             }

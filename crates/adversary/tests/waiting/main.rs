@@ -4,6 +4,7 @@
 
 mod last_call;
 mod overtime;
+mod quiet;
 mod settling;
 mod slow_stations;
 mod spoilers;

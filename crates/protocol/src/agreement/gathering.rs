@@ -5,7 +5,8 @@
 //!
 //! **Why batches delay nothing.** Checking reports together costs half as much. Until Δ, and until
 //! another witness or a held station is heard, only the fifteenth report and the twenty-ninth have any
-//! effect, so the batch is checked then. A forgery ends the batching, so liars waste one batch an epoch.
+//! effect, so the batch is checked then. A forgery ends the batching, so liars waste one batch an epoch,
+//! and one after the last call.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -94,9 +95,9 @@ impl Gathering {
             self.off_scale.insert(from, (now, report));
             return Ok(());
         }
-        let is_first = !self.direct.contains(&from);
+        let (is_first, ends_ms) = (!self.direct.contains(&from), self.paused_until_ms());
         if let Some(batch) = self.batch.as_mut().filter(|_| is_first) {
-            let is_early = now.unix_ms < self.instance.timely_ms();
+            let is_early = now.unix_ms < ends_ms;
             if is_early && batch.entry(seat).or_insert((now, report)).1 == report {
                 let (count, quorum) =
                     (self.direct.len() + batch.len(), self.instance.roster.quorum());
@@ -205,6 +206,15 @@ impl Gathering {
         self.last_call.ends_ms(&self.instance, now)
     }
 
+    /// A2: when to ask the stations whether they have waited. A reach whose tick is not proved gains nothing by that.
+    pub(super) fn asks_at_ms(&self, now: Now) -> Option<u64> {
+        self.tick_proved_ms.and_then(|_| self.last_call.asks_at_ms(&self.instance, now))
+    }
+
+    pub(super) fn ask(&mut self, now: Now) -> Seats {
+        self.last_call.ask(&self.instance, now)
+    }
+
     /// A2: when it may close on fewer reports than that. `None` until more has come.
     pub(super) fn closes_at_ms(&self, now: Now, awaited: Seats) -> Option<u64> {
         if self.reports.authors().len() < self.instance.roster.quorum().honest_alone() {
@@ -228,14 +238,24 @@ impl Gathering {
     /// A1: when to pass reports on. Before Δ a healthy epoch's views do that.
     pub(super) fn passes_on_at_ms(&self) -> Option<u64> {
         let has_a_batch = self.batch.as_ref().is_some_and(|it| !it.is_empty());
-        let paused_ms = self.pause_ms.map_or(0, |(at_ms, _)| at_ms);
-        (has_a_batch || !self.unpassed.is_empty()).then(|| self.instance.timely_ms().max(paused_ms))
+        (has_a_batch || !self.unpassed.is_empty()).then(|| self.paused_until_ms())
+    }
+
+    fn paused_until_ms(&self) -> u64 {
+        self.instance.timely_ms().max(self.pause_ms.map_or(0, |(at_ms, _)| at_ms))
     }
 
     /// A1: further reports change no level. So they go in batches, with a pause that doubles, or each late
     /// liar would cost every pair of witnesses two messages.
-    pub fn on_proposal(&mut self) {
-        self.pause_ms = Some((0, self.instance.hops_ms(2)));
+    ///
+    /// After the last call they are not even scored, so the first of them are also checked together.
+    pub(super) fn on_proposal(&mut self, now_ms: u64) {
+        let delta_ms = self.instance.hops_ms(2);
+        self.pause_ms = Some((0, delta_ms));
+        if now_ms >= self.instance.last_call_ms() {
+            self.batch.get_or_insert_default();
+            self.pause_ms = Some((now_ms + delta_ms, 2 * delta_ms));
+        }
     }
 
     pub(super) fn take_unpassed(&mut self) -> ReportList {

@@ -9,6 +9,7 @@
 //! stations. A slow link only makes the evidence late.
 //!
 //! **Why liars cannot draw it out.** The honest are a quorum, and a timely report needs no more words.
+//! So the stations say nothing unless a witness asks, which it does if too few reports were timely.
 
 use std::collections::BTreeMap;
 
@@ -16,10 +17,17 @@ use basin_reading::NodeKey;
 
 use super::Instance;
 use crate::machine::Now;
+use crate::seats::Seats;
 
-/// By station, the monotonic time from which it has had its wait.
+/// A question leaves so long before the last call, which is time to send it twice more.
+const DELTAS_TO_ASK: u64 = 5;
+
 #[derive(Default)]
-pub(super) struct LastCall(BTreeMap<NodeKey, u64>);
+pub(super) struct LastCall {
+    /// By station, the monotonic time from which it has had its wait.
+    waited_ms: BTreeMap<NodeKey, u64>,
+    has_asked: bool,
+}
 
 impl LastCall {
     /// The station itself has sent its report.
@@ -28,7 +36,7 @@ impl LastCall {
     }
 
     pub fn on_waited(&mut self, monotonic_ms: u64, station: NodeKey) {
-        let from_ms = self.0.entry(station).or_insert(u64::MAX);
+        let from_ms = self.waited_ms.entry(station).or_insert(u64::MAX);
         *from_ms = monotonic_ms.min(*from_ms);
     }
 
@@ -40,8 +48,27 @@ impl LastCall {
         Some(if waited_ms <= last_call_ms { last_call_ms } else { waited_ms + roster.delta_ms() })
     }
 
+    /// When to ask the stations to say that they have waited, if the wait would outlast the last call.
+    pub fn asks_at_ms(&self, instance: &Instance, now: Now) -> Option<u64> {
+        let last_call_ms = instance.last_call_ms();
+        let is_needed = !self.has_asked && self.ends_ms(instance, now) != Some(last_call_ms);
+        let at_ms = last_call_ms.saturating_sub(DELTAS_TO_ASK * instance.roster.delta_ms());
+        is_needed.then(|| at_ms.max(instance.timely_ms()))
+    }
+
+    /// Whom to ask.
+    pub fn ask(&mut self, instance: &Instance, now: Now) -> Seats {
+        self.has_asked = true;
+        let is_late = |key| {
+            self.waited_ms.get(key).is_none_or(|it| now.unix_ms_at(*it) > instance.last_call_ms())
+        };
+        let stations = (0..).zip(&instance.roster.stations);
+        stations.filter(|(_, it)| is_late(&it.key)).map(|(seat, _)| seat).collect()
+    }
+
     fn waited_ms(&self, Instance { roster, .. }: &Instance, now: Now) -> Option<u64> {
-        let mut times = Vec::from_iter(roster.stations.iter().filter_map(|it| self.0.get(&it.key)));
+        let mut times =
+            Vec::from_iter(roster.stations.iter().filter_map(|it| self.waited_ms.get(&it.key)));
         times.sort_unstable();
         Some(now.unix_ms_at(**times.get(roster.quorum().honest_alone() - 1)?))
     }

@@ -13,6 +13,9 @@
 //! **Why equal first bids need no relays.** A witness that keeps them back has either no timer yet, or has
 //! chosen. Any other witness whose timer starts relays a differing bid, or the same quorum. A differing bid
 //! releases all relays within Δ/2, so they still come within Δ on that timer, with two signatures.
+//!
+//! **Why they need no second turn.** A timely witness whose turn ends without a choice holds two levels, and has
+//! relayed both. So the others know of that before its next bid, and end their turns as usual.
 
 use std::collections::BTreeMap;
 
@@ -21,6 +24,8 @@ use crate::seats::Seat;
 
 /// More than fit in an epoch at the default settings. It bounds what a liar can have a witness keep.
 const MAX_TURNS: u8 = 32;
+/// Time for slow witnesses to prevote. A second turn of equal bids helps only where the first ones were lost.
+const DELTAS_OF_GRACE: u64 = 4;
 
 /// A level, and the checked views and reports that make a bid of it valid (A3).
 #[derive(Clone, Debug)]
@@ -88,6 +93,12 @@ impl Turns {
             *number == 1 && (it.began_ms.is_none() || it.bids.contains_key(&own))
         };
         self.turns.iter().all(is_plain) && !self.is_split()
+    }
+
+    /// How much later the second turn may begin, since it holds only first bids of one level.
+    pub fn grace_ms(&self) -> u64 {
+        let is_plain = self.turns.keys().all(|number| *number == 1) && !self.is_split();
+        if is_plain { DELTAS_OF_GRACE * self.delta_ms } else { 0 }
     }
 
     pub fn has_begun(&self, turn: u8) -> bool {

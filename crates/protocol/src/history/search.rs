@@ -29,6 +29,8 @@ pub struct Horizon {
     pub first_unpaged: Epoch,
     /// The first epoch after the last recovery.
     pub resumed_from: Epoch,
+    /// C6: this witness is having that epoch signed, and asks for it once an epoch without a search.
+    pub being_signed: Option<Epoch>,
 }
 
 impl Horizon {
@@ -38,6 +40,7 @@ impl Horizon {
             first_epoch: state.founding?.first_epoch,
             first_unpaged: state.first_unpaged()?,
             resumed_from: state.orders.resumed_from,
+            being_signed: None,
         })
     }
 
@@ -65,10 +68,14 @@ impl Horizon {
     fn newest_lack(self, within: Span, gaps: Gaps, ledger: &dyn Ledger) -> Option<Span> {
         let first = within.first.max(self.first_epoch);
         let paged_last = within.last.min(self.first_unpaged.saturating_sub(1));
-        let gap = match gaps {
-            _ if first > within.last => None,
-            Gaps::All => ledger.newest_gap(first..=within.last),
-            Gaps::Owed => ledger.newest_owed(first..=within.last),
+        let gap_up_to = |last| match gaps {
+            _ if first > last => None,
+            Gaps::All => ledger.newest_gap(first..=last),
+            Gaps::Owed => ledger.newest_owed(first..=last),
+        };
+        let gap = match gap_up_to(within.last) {
+            Some(gap) if Some(gap) == self.being_signed => gap.checked_sub(1).and_then(gap_up_to),
+            gap => gap,
         };
         let unpaged =
             (first <= paged_last).then(|| ledger.newest_unpaged(first..=paged_last)).flatten();

@@ -96,7 +96,12 @@ fn h1_a_gap_under_a_page_that_nobody_has_signed_is_asked_for_at_once() {
     let (gap, first_unpaged) = (page.first_epoch + 3, page.first_epoch + Page::EPOCHS);
     reach.archive.outcomes.remove(&gap);
     let (roster, peers) = (reach.known.rosters.charter(), [0, 1, 2, 3].map(|it| witness(it).key()));
-    let horizon = Horizon { first_epoch: page.first_epoch, first_unpaged, resumed_from: 0 };
+    let horizon = Horizon {
+        first_epoch: page.first_epoch,
+        first_unpaged,
+        resumed_from: 0,
+        being_signed: None,
+    };
     let (mut searches, began_ms) = (Searches::new(0), roster.schedule.tick_ms(first_unpaged + 1));
     let mut times_ms = (began_ms..began_ms + roster.schedule.period_ms).step_by(10);
     assert!(times_ms.any(|now_ms| {

@@ -38,6 +38,9 @@ impl Node {
                 effects = station.on_proposal(view, from, *shown, precommits)?
             }
             ToStation::AskPrevotes(epoch) => effects = station.on_ask_for_prevotes(view, epoch),
+            ToStation::AskWaited(epoch) => {
+                effects.extend(station.on_ask_whether_it_has_waited(view, from, epoch))
+            }
             ToStation::Conflict(Conflict::Rival(rival)) => {
                 effects = Station::on_rival(view, rival)?
             }

@@ -4,6 +4,7 @@
 //! attempt that needs suspects begins as a *probe*: only they are called, and the rest once they have
 //! answered well. A probe that gets no answer uses no other signer's nonce, so all suspects are tried at once.
 
+use super::blame::DELTAS_TO_ANSWER;
 use crate::seats::{Seat, Seats};
 
 /// A signer is a suspect if enough others have records that are better by so much: one heavy strike.
@@ -23,6 +24,10 @@ pub struct Picker {
     last_attempt_ms: u64,
     /// Set while enough are free, but it waits a little longer.
     start_by_ms: Option<u64>,
+    /// It only backs others up, and so pauses after each attempt (S2).
+    pub is_paced: bool,
+    /// When the pause after the last attempt or probe ends, and whether enough are free meanwhile.
+    pause: (u64, bool),
 }
 
 impl Picker {
@@ -36,6 +41,8 @@ impl Picker {
             attempts: 0,
             last_attempt_ms: 0,
             start_by_ms: None,
+            is_paced: false,
+            pause: (0, false),
         }
     }
 
@@ -67,7 +74,8 @@ impl Picker {
         (free, awaited): (Seats, Seats),
         record_of: impl Fn(Seat) -> u8,
     ) -> Option<Seats> {
-        if free.len() < self.needed {
+        self.pause.1 = free.len() >= self.needed && self.is_paced && now_ms < self.pause.0;
+        if free.len() < self.needed || self.pause.1 {
             self.start_by_ms = None;
             return None;
         }
@@ -107,8 +115,9 @@ impl Picker {
     }
 
     /// Notes that a probe has begun, and returns how many attempts came before it. The next need not wait.
-    pub fn on_probe(&mut self) -> u32 {
+    pub fn on_probe(&mut self, now_ms: u64) -> u32 {
         let earlier = self.attempts;
+        self.pause = (now_ms + (DELTAS_TO_ANSWER << earlier.min(2)) * self.delta_ms, false);
         self.attempts = earlier.wrapping_add(1);
         earlier
     }
@@ -122,11 +131,11 @@ impl Picker {
     /// Notes that an attempt has begun, and returns how many came before it.
     pub fn on_attempt(&mut self, now_ms: u64) -> u32 {
         (self.last_attempt_ms, self.start_by_ms) = (now_ms, None);
-        self.on_probe()
+        self.on_probe(now_ms)
     }
 
     pub fn wake_at_ms(&self) -> Option<u64> {
-        self.start_by_ms
+        self.start_by_ms.or(self.pause.1.then_some(self.pause.0))
     }
 }
 

@@ -12,14 +12,14 @@ use crate::seats::Seats;
 
 #[derive(Default)]
 pub struct Calm {
-    /// The last epoch whose reading came before the station had to say that it has waited.
+    /// The last epoch whose reading came over Δ before the last call.
     quick: Option<Epoch>,
+    /// The last epoch whose reading did not.
+    waited: Option<Epoch>,
     /// The last epoch that had reports to spare.
     ample: Option<Epoch>,
     /// Whether the witnesses would have closed it at once even with one report fewer (A2).
     was_overfull: bool,
-    /// The last epoch in which the station said that it has waited.
-    waited: Option<Epoch>,
 }
 
 impl Calm {
@@ -29,6 +29,10 @@ impl Calm {
 
     pub fn on_waited(&mut self, epoch: Epoch) {
         self.waited = Some(epoch);
+    }
+
+    pub fn has_waited(&self, epoch: Epoch) -> bool {
+        self.waited == Some(epoch)
     }
 
     /// A repair gains no time where the witnesses need no one report, or wait for the last call anyway.

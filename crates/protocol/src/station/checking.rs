@@ -67,7 +67,10 @@ impl Station {
             self.promise.on_unanimous_permit(&instance, view.now.unix_ms);
         }
         let is_signed = view.ledger.signed_mm(proposal.epoch).is_some();
-        let is_spared = self.promise.is_open(proposal.epoch) && (is_unanimous || is_signed);
+        // A promise that is too late for the witnesses would cost each of them a signature to send.
+        let is_soon = |due_ms| due_ms < view.now.unix_ms + 5 * instance.roster.delta_ms() / 2;
+        let due_ms = self.promise.due_ms(proposal.epoch);
+        let is_spared = due_ms.is_some_and(|it| is_signed || (is_unanimous && is_soon(it)));
         let mut effects = self.echoes.begin(view, &shown, is_spared.then_some(from));
         if self.echoes.told(proposal.epoch, proposal.level_mm).is_some() {
             self.promise.settle(proposal.epoch);

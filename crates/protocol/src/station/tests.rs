@@ -128,17 +128,24 @@ fn a1_each_copy_of_each_report_has_a_nonce_of_its_own() {
 }
 
 #[test]
-fn a2_a_station_says_once_that_it_has_waited_delta_before_the_last_call() {
+fn a2_a_station_tells_each_witness_that_asks_once_that_it_has_waited_and_no_sooner() {
     let (mut reach, mut station) = start(3);
-    let at_ms = Instance::new(reach.first_epoch(), &reach.known.rosters).last_call_ms() - DELTA_MS;
-    let says = [reach.now_ms, at_ms - 1, at_ms, at_ms + 1].map(|now_ms| {
+    let epoch = reach.first_epoch();
+    let at_ms = Instance::new(epoch, &reach.known.rosters).last_call_ms() - DELTA_MS;
+    let steps =
+        [(reach.now_ms, Some(0)), (at_ms - 1, Some(1)), (at_ms, None), (at_ms + 1, Some(2))];
+    let told = steps.map(|(now_ms, asker)| {
         reach.now_ms = now_ms;
-        let effects = station.wake(reach.view());
-        effects
-            .iter()
-            .any(|it| matches!(it, Effect::Send(_, Message::ToWitness(ToWitness::Waited(_)))))
+        let ask = |it| station.on_ask_whether_it_has_waited(reach.view(), witness(it).key(), epoch);
+        let effects = asker.and_then(ask).into_iter().chain(station.wake(reach.view()));
+        let told = effects.flat_map(|it| match it {
+            Effect::Send(to, Message::ToWitness(ToWitness::Waited(_))) => to,
+            _ => Vec::new(),
+        });
+        BTreeSet::from_iter(told)
     });
-    assert_eq!(says, [false, false, true, false]);
+    let expected = [0..0, 0..0, 0..2, 2..3];
+    assert_eq!(told, expected.map(|it| it.map(|at| witness(at).key()).collect()));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! A wake costs more than most messages do. So while there is nothing to settle, a witness sleeps
 //! through the rounds that others lead. Their proposals wake it.
 
-use crate::consensus::{leader, round_at, round_ms};
+use crate::consensus::{Span, leader, round_at, round_ms};
 use crate::view::{Knowledge, View};
 
 pub fn next_ms(view: View) -> u64 {
@@ -18,10 +18,13 @@ pub fn next_round_ms(View { known: Knowledge { rosters, log, .. }, now, .. }: Vi
     in_use.map(|roster| round_at(roster, now.unix_ms) + round_ms(roster)).fold(u64::MAX, u64::min)
 }
 
-/// Whether every past epoch has its outcome, and no ceremony is under way.
+/// Whether every past epoch has its outcome or its permit, and no ceremony is under way.
 fn is_quiet(view: View) -> bool {
     let (state, last) = (view.known.log.state(), view.epoch().saturating_sub(1));
-    let has_no_gap = |first| first <= last && view.ledger.newest_gap(first..=last).is_none();
+    let Knowledge { history, log, .. } = view.known;
+    let has_no_gap = |first| {
+        first <= last && history.newest_open(Span { first, last }, log, view.ledger).is_none()
+    };
     state.plan.is_none() && state.first_votable().is_some_and(has_no_gap)
 }
 

@@ -35,7 +35,7 @@ pub struct Joining {
     pub latecomers: BTreeSet<NodeKey>,
     echoes: BTreeMap<NodeKey, Echoed>,
     /// By when each station has promised to echo or to ask, unless it holds a unanimous permit.
-    pub promises: BTreeMap<NodeKey, u64>,
+    promises: BTreeMap<NodeKey, u64>,
     asked: BTreeSet<NodeKey>,
     /// The stations that it has sent no proposal because of their promises.
     left_out: BTreeSet<NodeKey>,
@@ -57,6 +57,27 @@ impl Joining {
     pub fn on_echo(&mut self, now_ms: u64, station: NodeKey, level_mm: i32) {
         let only_at_ms = (!self.echoes.contains_key(&station)).then_some(now_ms);
         self.echoes.insert(station, Echoed { level_mm, only_at_ms });
+    }
+
+    /// The later time counts, since a report may be overtaken by the word that puts its promise off.
+    pub fn on_promise(&mut self, view: View, station: NodeKey, (epoch, after_ms): (Epoch, u16)) {
+        let at_ms = view.known.rosters.schedule().tick_ms(epoch) + u64::from(after_ms);
+        let promised_ms = self.promises.entry(station).or_default();
+        *promised_ms = at_ms.max(*promised_ms);
+    }
+
+    /// Once it holds a proposal or a reading, it may have relied on the earlier time. The word is then a question.
+    pub fn on_put_off(
+        &mut self,
+        view: View,
+        station: NodeKey,
+        promise @ (epoch, _): (Epoch, u16),
+    ) -> Option<Effect> {
+        if self.grounded.is_some() || view.ledger.outcome(epoch).is_some() {
+            return self.on_ask(station);
+        }
+        self.on_promise(view, station, promise);
+        None
     }
 
     /// A station that has promised to has asked for the proposal.
@@ -91,8 +112,10 @@ impl Joining {
         let by_ms = now_ms + roster.delta_ms() / 2;
         let is_first = self.begin_ms < Some(by_ms);
         self.calls_by_ms = (is_first && are_all_up).then_some(by_ms);
-        // If the last precommit stays away, that delays the stations' wait. A late epoch has no time for it.
-        self.is_held_back = expects_unanimity && now_ms < instance.last_call_ms();
+        // If the last precommit stays away, that delays the stations' wait. A proposal that follows the last
+        // call at once has saved that time, and a later one has none to spare.
+        self.is_held_back =
+            expects_unanimity && now_ms < instance.last_call_ms() + roster.delta_ms();
         (self.shows_by_ms, self.grounded) = (Some(join_ms), Some(grounded.clone()));
     }
 

@@ -68,17 +68,20 @@ impl Open {
         })
     }
 
-    /// What is due to the stations: the proof of the tick (T3), and reports to score (K7).
+    /// What is due to the stations: the proof of the tick (T3), the question whether they have waited (A2),
+    /// and reports to score (K7).
     fn show(&mut self, now_ms: u64) -> Vec<Effect> {
         let freed = self.choosing.gathering.free(now_ms);
+        let to_ask = std::mem::take(&mut self.choosing.to_ask);
         let instance @ Instance { roster, .. } = self.choosing.instance();
         let (epoch, generation) = (instance.epoch, roster.generation);
+        let asked = (!to_ask.is_empty()).then_some((to_ask, ToStation::AskWaited(epoch)));
         let freed = freed.map(|(to, begun)| (to, ToStation::Begun { epoch, generation, begun }));
         let leftovers = (self.leftovers.wake(instance, now_ms, self.choosing.gathering.reports()))
             .into_iter()
             .map(|(to, reports)| (to, ToStation::Leftovers { epoch, generation, reports }));
         let send = |(to, it): (Seats, _)| Effect::to_stations(to.keys(&roster.stations), it);
-        freed.into_iter().chain(leftovers).map(send).collect()
+        freed.into_iter().chain(asked).chain(leftovers).map(send).collect()
     }
 }
 
@@ -238,7 +241,7 @@ impl Witness {
         let open = self.open.get_mut(&grounded.proposal.epoch).filter(|it| !it.has_proposal);
         let Some(Open { choosing, leftovers, has_proposal, .. }) = open else { return Vec::new() };
         *has_proposal = true;
-        choosing.gathering.on_proposal();
+        choosing.on_proposal(view.now.unix_ms);
         if view.is_on_duty(grounded.proposal.epoch) {
             let held = choosing.gathering.reports().authors();
             leftovers.on_proposal(choosing.instance(), view.now.unix_ms, grounded.authors(), held);

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use super::FAR_ROUND_TRIP;
 use super::seal::Window;
 use crate::MAX_PACKET_BYTES;
 use crate::congestion::Retries;
@@ -26,6 +27,8 @@ const MOST_PROBES: u32 = 8;
 /// further. But a packet that has fallen out of its window will never be acknowledged.
 const MOST_PROBES_WHILE_HEARD: u32 = 32;
 const KEPT_ROUND_TRIPS: usize = 8;
+/// With this, the first probe waits about as long as the later ones.
+const LONGEST_LAG: Duration = Duration::from_millis(400);
 
 /// How long a sender waits for an acknowledgement, after so many probes have had none.
 pub fn probe_wait(round_trip: Duration, probes: u32) -> Duration {
@@ -59,6 +62,8 @@ pub struct Unacknowledged {
     round_trip: Duration,
     /// The least that the datagrams have certainly taken on this path.
     least_round_trip: Duration,
+    /// The last few round trips, newest first, with zero for each that a loss would explain.
+    lags: [Duration; 4],
     resent_at: Option<Instant>,
     probe_at: Option<Instant>,
     probes: u32,
@@ -77,6 +82,7 @@ impl Unacknowledged {
             round_trips,
             round_trip: round_trip.min(LONGEST_ROUND_TRIP),
             least_round_trip: Duration::MAX,
+            lags: Default::default(),
             resent_at: None,
             probe_at: None,
             probes: 0,
@@ -90,6 +96,15 @@ impl Unacknowledged {
     /// this is the one that a third of them lie below.
     pub fn round_trip(&self) -> Duration {
         self.round_trip
+    }
+
+    /// How long to wait after so many probes. A copy only adds to the work of a peer that is slow to read.
+    /// A radio's stall looks the same, so there it takes two slow answers.
+    fn wait(&self, probes: u32) -> Duration {
+        let mut lags = self.lags;
+        lags.sort_unstable_by(|a, b| b.cmp(a));
+        let lag = lags[usize::from(self.least_round_trip >= FAR_ROUND_TRIP)];
+        probe_wait(self.round_trip.max(lag.min(LONGEST_LAG)), probes)
     }
 
     fn note_round_trip(&mut self, sample: Duration) {
@@ -155,13 +170,14 @@ impl Unacknowledged {
             sent_at,
             resend_at: None,
         });
-        self.probe_at = self.probe_at.or_else(|| Some(now + probe_wait(self.round_trip(), 0)));
+        self.probe_at = self.probe_at.or_else(|| Some(now + self.wait(0)));
     }
 
     /// Takes the peer's window, which it had held back for `delay`.
     pub fn acknowledge(&mut self, window: Window, delay: Duration, now: Instant) {
         let arrived = self.packets.extract_if(.., |it| window.has(it.number) == Some(true));
-        let Some(sent_at) = arrived.map(|packet| packet.first_sent_at).min() else { return };
+        let times = arrived.map(|packet| (packet.first_sent_at, packet.sent_at));
+        let Some((sent_at, copied_at)) = times.min() else { return };
         self.has_worked = true;
         let sample = now.saturating_duration_since(sent_at + delay);
         self.note_round_trip(sample);
@@ -169,6 +185,13 @@ impl Unacknowledged {
         let is_exact = self.resent_at.is_none_or(|at| at + LONGEST_ROUND_TRIP / 2 < sent_at);
         let at_most = if is_exact { sample } else { now.saturating_duration_since(sent_at) };
         self.least_round_trip = self.least_round_trip.min(at_most);
+        // After a loss, the answer follows the latest copy by one round trip. One that is sooner is for an earlier copy.
+        let (least, lag) =
+            (self.least_round_trip, now.saturating_duration_since(copied_at + delay));
+        let is_slow =
+            lag > least * 3 / 2 + LEAST_WAIT / 2 || (copied_at > sent_at && lag < least * 3 / 4);
+        self.lags.rotate_right(1);
+        self.lags[0] = if is_slow { sample } else { Duration::ZERO };
         let round_trip = self.round_trip();
         for packet in self.packets.iter_mut().filter(|it| it.number < window.newest) {
             // It may only have been overtaken.
@@ -189,7 +212,7 @@ impl Unacknowledged {
 
     fn forget_probes(&mut self, now: Instant) {
         (self.probes, self.silent_probes) = (0, 0);
-        self.probe_at = self.oldest().map(|_| now + probe_wait(self.round_trip(), 0));
+        self.probe_at = self.oldest().map(|_| now + self.wait(0));
     }
 
     /// They all went to an address that the peer no longer has.
@@ -221,7 +244,7 @@ impl Unacknowledged {
         self.probes += 1;
         self.silent_probes += 1;
         self.retries.spend(now);
-        self.probe_at = Some(now + probe_wait(self.round_trip(), self.probes));
+        self.probe_at = Some(now + self.wait(self.probes));
         let (mut probe_bytes, is_given_up) = (0, self.is_given_up());
         for packet in self.packets.iter_mut().rev() {
             probe_bytes += packet.sealed.len();

@@ -50,6 +50,23 @@ fn a_message_that_is_never_resent_survives_a_lost_packet_on_any_path() {
 }
 
 #[test]
+fn a_witness_that_stays_slow_to_answer_is_soon_sent_each_report_once() {
+    for (links, first_epochs) in [(LAN, 1), (SLOW, 2)] {
+        let mut net = Net::connected(1, 1, links);
+        let report = |net: &mut Net| {
+            let before = net.counters(STATION).sent_packets;
+            net.send(STATION, [WITNESS], b"report", Lane::Resent);
+            net.run(PERIOD);
+            net.counters(STATION).sent_packets - before
+        };
+        assert_eq!([(); 8].map(|()| report(&mut net)), [1; 8]);
+        net.links.one_way_us = (225_000, 225_001);
+        let packets = [(); 8].map(|()| report(&mut net));
+        assert!(packets[first_epochs..].iter().all(|it| *it == 1), "{packets:?}");
+    }
+}
+
+#[test]
 fn a_prompt_reply_carries_the_acknowledgement() {
     let mut net = Net::connected(1, 1, SLOW);
     let before = net.counters(STATION);

@@ -104,7 +104,18 @@ fn a4_the_next_bid_is_the_lower_median_of_the_authors_with_one_bid() {
     assert_eq!(next(&[(1, 130), (2, 130)]), (None, None));
     assert_eq!(next(&[(1, 140), (2, 130), (3, 135)]), (None, at_the_end(135)));
     assert_eq!(next(&[(1, 133), (2, 135), (3, 139), (3, 140)]), (None, at_the_end(133)));
-    assert_eq!(next(&[(1, 133), (2, 133), (3, 133)]), (Some(133), at_the_end(133)));
+    assert_eq!(next(&[(1, 133), (2, 133), (3, 133), (3, 140)]), (Some(133), at_the_end(133)));
+    assert_eq!(next(&[(1, 133), (2, 133), (3, 133)]), (Some(133), Some((6 * DELTA_MS, 133))));
+}
+
+#[test]
+fn a4_equal_first_bids_have_no_grace_once_another_witness_may_lack_a_choice() {
+    for other in [bid(1, 140, &[3]), bid(2, 133, &[3])] {
+        let mut rig = Rig::awaiting(0..0);
+        (1..4).for_each(|seat| rig.offer(bid(1, 133, &[seat])).unwrap());
+        rig.run_to(DELTA_MS + 1).offer(other).unwrap();
+        assert_eq!(rig.run_to(1000).own_bid(2), Some((2 * DELTA_MS, 133)));
+    }
 }
 
 #[test]

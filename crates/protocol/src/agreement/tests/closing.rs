@@ -164,7 +164,7 @@ fn known_issue_the_slowest_epoch_among_seven_witnesses_ends_by_its_deadline() {
 #[test]
 fn a1_after_the_proposal_reports_are_passed_on_in_batches_with_a_pause_that_doubles() {
     let mut rig = Rig::awaiting(0..0);
-    rig.hear(reports(0..5)).run_to(500).choosing.gathering.on_proposal();
+    rig.hear(reports(0..5)).run_to(500).choosing.gathering.on_proposal(TICK_MS + 500);
     for (seat, at_ms) in [(5, 500), (6, 550), (7, 650)] {
         rig.run_to(at_ms).hear(reports([seat]));
     }
@@ -173,4 +173,16 @@ fn a1_after_the_proposal_reports_are_passed_on_in_batches_with_a_pause_that_doub
         _ => None,
     });
     assert_eq!(Vec::from_iter(passed), [(500 + DELTA_MS, 2), (650 + 2 * DELTA_MS, 1)]);
+}
+
+#[test]
+fn a1_reports_that_follow_a_proposal_after_the_last_call_are_checked_and_passed_on_together() {
+    let mut rig = Rig::awaiting(0..8);
+    rig.hear(reports(0..5)).run_to(LAST_CALL_MS).sent.clear();
+    rig.choosing.on_proposal(TICK_MS + LAST_CALL_MS);
+    rig.hear(reports([5])).run_to(LAST_CALL_MS + HOP_MS);
+    assert_eq!(rig.choosing.gathering.reports().authors().len(), 5);
+    rig.hear(reports([6])).run_to(PERIOD_MS);
+    let passed = |to| (LAST_CALL_MS + DELTA_MS, to, Step::Reports(reports(5..7)));
+    assert_eq!(rig.sent, [1, 2, 3].map(passed));
 }
