@@ -111,6 +111,11 @@ impl Gathering {
         self.add_direct(now, seat, report)
     }
 
+    /// How many reports wait to be checked together.
+    pub fn batched(&self) -> usize {
+        self.batch.as_ref().map_or(0, BTreeMap::len)
+    }
+
     fn check_batch(&mut self) {
         let mut batch = Vec::from_iter(self.batch.iter_mut().flat_map(std::mem::take));
         let list = Vec::from_iter(batch.iter().map(|(seat, (_, report))| (*seat, *report)));

@@ -127,9 +127,15 @@ impl Witness {
         epoch: Epoch,
         take: impl FnOnce(&mut Gathering) -> Result<(), Offence>,
     ) -> Result<Vec<Effect>, Offence> {
-        self.work_on(view, epoch, |choosing, at| {
-            take(&mut choosing.gathering).map(|()| choosing.advance(at))
-        })
+        let Some(open) = self.open(view, epoch) else { return Ok(Vec::new()) };
+        let gathering = &mut open.choosing.gathering;
+        let batched = gathering.batched();
+        take(gathering)?;
+        // Most reports only join a batch, whose first report has set its timer. Nothing can follow from them yet.
+        if batched > 0 && gathering.batched() > batched {
+            return Ok(Vec::new());
+        }
+        self.work_on(view, epoch, |choosing, at| Ok(choosing.advance(at)))
     }
 
     /// Gives an open epoch what another of its witnesses has sent under the same roster.
