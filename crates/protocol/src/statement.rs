@@ -15,7 +15,10 @@ use crate::offence::{Offence, require};
 use crate::seats::{Seat, Seats};
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("every message has a known length")
+    /// Most values fit. To grow from nothing would take five allocations for a vote.
+    const USUAL_BYTES: usize = 128;
+    postcard::to_extend(value, Vec::with_capacity(USUAL_BYTES))
+        .expect("every message has a known length")
 }
 
 /// Refuses bytes that are left over.
