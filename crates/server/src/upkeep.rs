@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::Json;
 use basin_archive::{Archive, DiskSpace, now_ms};
 use futures_util::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
 use super::answer::{Answer, Cache, Params, Reach, Span};
 use super::queues::{Kind, Queues};
@@ -49,13 +49,16 @@ async fn watch_the_room(archives: &[Archive]) {
 pub async fn save_spare_reports(archives: &[Archive]) {
     const EVERY: Duration = Duration::from_secs(1);
     const AT_ONCE: usize = 4;
-    let queues = &Queues::new(AT_ONCE);
+    /// Waking the thread costs many times what a look at one reach does, so the reaches share these moments.
+    const MOMENTS: u32 = 8;
+    let (queues, start) = (&Queues::new(AT_ONCE), Instant::now() + EVERY);
     let keep_saving = |at: usize| async move {
         let (archive, mut was_failing) = (&archives[at], false);
         let queue = queues.of(Kind::default(), Some(archive.reach()));
-        sleep(EVERY.mul_f64(at as f64 / archives.len() as f64)).await;
+        let mut turns = interval_at(start + EVERY / MOMENTS * (at as u32 % MOMENTS), EVERY);
+        turns.set_missed_tick_behavior(MissedTickBehavior::Skip);
         while archive.has_spare_reports() {
-            sleep(EVERY).await;
+            turns.tick().await;
             if !was_failing && !archive.has_reports_to_save() {
                 continue;
             }
