@@ -59,6 +59,7 @@ impl Command {
                 basin_node::run_station(&config, KEEP_STATION_WHOLE, seek, upkeep)
             }
             Self::Witness { config } => {
+                basin_node::restart_on_huge_pages(&config);
                 let upkeep = upkeep::start(Role::Witness, &config)?;
                 applicant::as_witness(&config)?;
                 basin_node::run_witness(&config, KEEP_WITNESS_WHOLE, upkeep)

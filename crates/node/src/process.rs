@@ -1,5 +1,6 @@
 //! What a daemon owes the operating system: logs, signals, a data directory and a pid file.
 
+mod allocator;
 mod limits;
 mod logging;
 mod original;
@@ -21,6 +22,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::low_level::pipe;
 
+pub use self::allocator::{restart_on_huge_pages, restart_with};
 pub use self::limits::Allowance;
 pub(crate) use self::limits::allowed_cores;
 pub use self::logging::{flush_log, note, start_logging};

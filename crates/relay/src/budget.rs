@@ -2,10 +2,7 @@
 //!
 //! Following comes first, since without it there is nothing to serve.
 
-use std::env;
 use std::num::NonZeroU32;
-use std::os::unix::process::CommandExt;
-use std::process::Command;
 
 use basin_api::client::Client;
 use basin_node::Allowance;
@@ -113,12 +110,10 @@ impl Budget {
 /// glibc reserves 64 MiB of address space for each thread's arena, which would use up `RLIMIT_AS`.
 /// Only the environment at the start can tell it to keep one arena.
 pub fn restart_if_address_space_is_limited() -> std::io::Result<()> {
-    const ARENAS: &str = "MALLOC_ARENA_MAX";
-    if Resource::AS.get_soft()? == rlimit::INFINITY || env::var_os(ARENAS).is_some() {
+    if Resource::AS.get_soft()? == rlimit::INFINITY {
         return Ok(());
     }
-    let (mut command, mut args) = (Command::new(env::current_exe()?), env::args_os());
-    Err(command.arg0(args.next().unwrap_or_default()).args(args).env(ARENAS, "1").exec())
+    basin_node::restart_with("MALLOC_ARENA_MAX", "1")
 }
 
 #[cfg(test)]
