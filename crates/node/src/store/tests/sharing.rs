@@ -6,6 +6,7 @@ use std::thread;
 use basin_protocol::statement::encode;
 use tempfile::{TempDir, tempdir};
 
+use super::super::journal::PADDING;
 use super::super::state::MAX_SECTION_BYTES;
 use super::*;
 
@@ -75,6 +76,12 @@ fn torn(before: &Files, after: &Files, step: usize) -> Vec<Files> {
     for path in changed {
         let (new, mut old) = (&after[path], before[path].clone());
         old.resize(new.len(), 0);
+        // A log of marks grows by a sync of its own, and the power may fail before or after that.
+        if path.to_string_lossy().contains(".marks-") && old.len() > before[path].len() {
+            disk.insert(path.clone(), old.clone());
+            disks.push(disk.clone());
+            old[28..].fill(PADDING);
+        }
         let differing = Vec::from_iter((0..new.len()).filter(|at| old[*at] != new[*at]));
         // A sector is written whole, so a file's header is never torn.
         let cuts = differing.iter().filter(|at| **at >= 512 || differing[0] >= 28);
@@ -318,7 +325,9 @@ fn c5_nor_does_a_log_of_marks_whose_end_is_unreadable_or_cut_off() {
         let mut unreadable = sound[path].clone();
         unreadable.resize(unreadable.len().max(block + 8192), 0);
         unreadable[block..block + 8192].fill(b'\n');
-        for damaged in [unreadable, sound[path][..block - 4096].into()] {
+        let mut zeroed = unreadable.clone();
+        zeroed[block..block + 8192].fill(0);
+        for damaged in [unreadable, zeroed, sound[path][..block - 4096].into()] {
             let mut disk = sound.clone();
             disk.insert(path.clone(), damaged);
             let disk = copy(&disk, home.path());
