@@ -26,7 +26,7 @@ use std::time::{Duration, Instant};
 
 use basin_api::wire::ReachJson;
 use basin_reading::warning::Warning;
-use basin_reading::{Epoch, Outcome, Page, ReachId};
+use basin_reading::{Epoch, GroupKey, Outcome, Page, ReachId};
 
 use crate::{Archive, lock, since_boot};
 
@@ -53,6 +53,8 @@ pub(crate) struct Standing {
     process_fault: Mutex<Option<Warning>>,
     unopened: Mutex<Vec<Option<ReachId>>>,
     unavailable: Mutex<Vec<ReachJson>>,
+    /// The pinned key, while the owner has yet to put its journal's outcomes back.
+    unread_under: Mutex<Option<GroupKey>>,
 }
 
 impl Standing {
@@ -89,6 +91,20 @@ impl Archive {
 
     pub fn unavailable_reaches(&self) -> Vec<ReachJson> {
         lock(&self.standing().unavailable).clone()
+    }
+
+    /// The owner's journal may hold outcomes that were served before, and that the archive lacks so far (D3).
+    pub fn await_the_journal(&self, pinned: Option<GroupKey>) {
+        *lock(&self.standing().unread_under) = pinned;
+    }
+
+    pub fn note_the_journal_read(&self) {
+        self.await_the_journal(None);
+    }
+
+    /// The pinned key, while it awaits the journal.
+    pub fn awaits_the_journal(&self) -> Option<GroupKey> {
+        *lock(&self.standing().unread_under)
     }
 
     /// Why the whole process is unhealthy, though this reach may be sound.

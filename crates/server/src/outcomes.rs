@@ -54,6 +54,18 @@ pub async fn reaches(State(api): State<Arc<Api>>, sharing: Sharing) -> Answer {
     let mut lacking =
         api.archives.values().next().map(Archive::unavailable_reaches).unwrap_or_default();
     lacking.retain(|it| !api.archives.contains_key(&it.reach));
+    let opening = |archive: &Archive| {
+        let public_key = archive.awaits_the_journal().filter(|_| archive.keyed().is_none())?;
+        let (reach, Schedule { period_ms, phase_ms }) = (archive.reach(), archive.schedule());
+        Some(ReachJson {
+            reach,
+            public_key,
+            period_ms,
+            phase_ms,
+            first_epoch: archive.earliest_epoch()?,
+        })
+    };
+    lacking.extend(api.archives.values().filter_map(opening));
     let list = || {
         let open = api.archives.values().filter_map(entry);
         let mut all = Vec::from_iter(open.chain(lacking.iter().map(|&reach| Listed {
@@ -326,7 +338,8 @@ async fn place(archive: &Archive, asked: RangeInclusive<Epoch>) -> Result<Placed
         is_confirmed = true;
     }
     let epochs = first..=last;
-    if earliest.is_none() && !epochs.is_empty() && archive.newest_gap(epochs.clone()).is_some() {
+    let cannot_tell = earliest.is_none() || archive.awaits_the_journal().is_some();
+    if cannot_tell && !epochs.is_empty() && archive.newest_gap(epochs.clone()).is_some() {
         return Err(Refusal::unavailable("this server has not caught up, and cannot tell"));
     }
     await_outcome(archive, running, epochs.clone()).await;

@@ -100,6 +100,7 @@ impl Disk {
         let runs = load(saved, PROOF_PREFIX)
             .map(|(run, proof): (RangeInclusive<Epoch>, Vec<u8>)| (run, proof.into()));
         archive.record_unsynced(runs.collect(), &outcomes).context(CANNOT_RECORD)?;
+        archive.note_the_journal_read();
         let is_own = |Label(label): &Label| {
             [READING_PREFIX, MISS_PREFIX, PROOF_PREFIX].iter().any(|it| label.starts_with(it))
         };

@@ -270,3 +270,26 @@ async fn a_receipt_covers_no_reports_that_went_with_a_mounted_disk() {
     eventually("it signs again", async || is_signed_for(&rig, &relay, epoch).await).await;
     assert_eq!(relay.archive.reports(epoch).len(), 30);
 }
+
+#[tokio::test]
+async fn a_server_that_has_yet_to_read_its_journal_lists_the_reach_and_calls_no_epoch_unknown() {
+    let mut rig = Rig::of(Group::unhurried(), 9, 5);
+    let (first, witness) = (rig.first_epoch, &mut rig.witnesses[0]);
+    witness.record(&[rig.group.reading(first)]);
+    witness.archive.expect_key(first);
+    witness.archive.await_the_journal(Some(rig.group.key()));
+    witness.serve();
+    let get = async |leaf: String| {
+        let answer =
+            client().get(&witness.member.http, &format!("/v1/reaches{leaf}")).await.unwrap();
+        (answer.status, String::from_utf8(answer.body.into()).unwrap())
+    };
+    assert!(get(String::new()).await.1.contains(r#""unavailable":true"#));
+    assert_eq!(get(format!("/r07/epochs/{first}")).await.0, 200);
+    for leaf in [format!("/{}", first + 1), format!("?from={first}&to={}", first + 1)] {
+        let (status, body) = get(format!("/r07/epochs{leaf}")).await;
+        assert!(status == 503 && !body.contains("unknown"), "{body}");
+    }
+    witness.archive.note_the_journal_read();
+    assert!(get(format!("/r07/epochs/{}", first + 1)).await.1.contains("unknown"));
+}
