@@ -544,3 +544,22 @@ fn known_issue_a_station_that_is_put_back_sends_the_rest_of_its_record() {
     world.run_epochs(30);
     assert!(stored.borrow().len() >= 3, "the crest is lost");
 }
+
+/// The old disk has entries of epochs that had yet to come, and that the lost disk has reported since.
+#[test]
+fn an_old_disk_from_the_time_of_a_fast_clock_makes_no_second_report() {
+    let (mut world, count) = (World::signing(Plan::of(6, 5)), Cell::new(1000));
+    world.set_gauge(STATION, move |_| Some(count.replace(count.get() + 1)));
+    let signed = watch(&mut world);
+    cut_off(&mut world);
+    world.run_epochs(6);
+    world.set_clock(STATION, WRONG_MS / 2);
+    world.run_epochs(12);
+    let old = world.node(STATION).disk.clone();
+    world.set_clock(STATION, 0);
+    reconnect(&mut world);
+    world.run_epochs(40);
+    world.restart_after(STATION, Loss::PutBack, old);
+    let last = world.run_epochs(12).end - 1;
+    assert!(signed.borrow().all.contains_key(&last));
+}
