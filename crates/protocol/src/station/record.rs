@@ -66,8 +66,6 @@ pub struct Record {
     /// When it took each entry of this run, by the boot clock, until others first bear its clock out.
     undated: BTreeMap<Epoch, u64>,
     is_dated: bool,
-    /// The last entry that its disk had at the start.
-    newest_loaded: Epoch,
     sent: Option<Sent>,
     /// The minute of the newest entry that the witnesses have saved, and its highest such level. Without this,
     /// a station in touch with a reach that cannot sign would send each epoch's level as a minute's first.
@@ -76,9 +74,7 @@ pub struct Record {
 
 impl Record {
     pub fn load(saved: &Saved) -> Self {
-        let hours: BTreeMap<Epoch, Vec<Entry>> = load(saved, PREFIX).collect();
-        let newest_loaded = hours.values().flatten().last().map_or(0, |it| it.epoch);
-        Self { hours, newest_loaded, ..Self::default() }
+        Self { hours: load(saved, PREFIX).collect(), ..Self::default() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -216,10 +212,8 @@ impl Record {
         }
         let mut saves = self.date(view);
         // An entry from the future was dated by a clock that has been set right since.
-        let loaded = self.newest_loaded;
         let stays = |it: &Entry| {
-            let is_unreported = doubted < it.epoch || it.epoch <= loaded;
-            saved < it.epoch && it.epoch <= open && (it.is_signed() || is_unreported)
+            saved < it.epoch && it.epoch <= open && (it.is_signed() || doubted < it.epoch)
         };
         let changed = self.hours.iter().filter(|(_, entries)| !entries.iter().all(stays));
         let changed = Vec::from_iter(changed.map(|(hour, _)| *hour));
