@@ -47,6 +47,21 @@ fn l2_a_turns_first_epoch_is_as_quick_as_any_and_nobody_asks_for_anything() {
 }
 
 #[test]
+fn l2_a_turns_first_epoch_has_no_more_echoes_or_nonces_than_the_last_turn_had() {
+    let (mut world, witnesses) = calm_world();
+    let sent = world.tap(|_, message| match message {
+        Message::ToWitness(ToWitness::Echo(echo)) => Some((echo.proposal.epoch, 1)),
+        Message::ToWitness(ToWitness::Report { epoch, offers, .. }) => Some((epoch, offers.len())),
+        _ => None,
+    });
+    let usual = world.run_epochs(1).start;
+    let firsts = [9, 19].map(|parked| park_and_give_a_turn(&mut world, &witnesses, parked));
+    let sent = sent.take();
+    let count = |epoch| sent.iter().filter(|it| it.0 == epoch).map(|it| it.1).sum::<usize>();
+    assert_eq!(firsts.map(count), [count(usual); 2]);
+}
+
+#[test]
 fn l2_a_waking_just_after_a_tick_serves_the_open_epoch() {
     let (mut world, witnesses) = calm_world();
     park(&mut world, &witnesses);

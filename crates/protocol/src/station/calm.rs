@@ -10,7 +10,7 @@ use crate::agreement::Instance;
 use crate::machine::Lane;
 use crate::seats::Seats;
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct Calm {
     /// The last epoch whose reading came over Δ before the last call.
     quick: Option<Epoch>,
@@ -45,6 +45,13 @@ impl Calm {
     pub fn on_reports(&mut self, instance: &Instance, authors: Seats) {
         self.ample = instance.has_reports_to_spare(authors).then_some(instance.epoch);
         self.was_overfull = authors.len() > instance.roster.quorum().honest_majority();
+    }
+
+    /// As if all had happened so many epochs later.
+    pub fn later_by(self, epochs: u64) -> Self {
+        let [quick, waited, ample] =
+            [self.quick, self.waited, self.ample].map(|it| it.map(|epoch| epoch + epochs));
+        Self { quick, waited, ample, ..self }
     }
 
     pub fn precedes(&self, epoch: Epoch) -> bool {

@@ -39,6 +39,12 @@ impl Promise {
         self.came_ms.retain(|epoch, _| instance.epoch < epoch + RECENT_EPOCHS);
     }
 
+    /// As if the proposals had come so many epochs later.
+    pub fn later_by(&self, epochs: u64) -> Self {
+        let came_ms = self.came_ms.iter().map(|(epoch, ms)| (epoch + epochs, *ms)).collect();
+        Self { came_ms, due: None, put_off: self.put_off.map(|it| it + epochs) }
+    }
+
     /// Returns how long after the tick it will speak up, if it expects a unanimous permit before that.
     pub fn make(&mut self, instance: &Instance, now_ms: u64) -> Option<u16> {
         let (epoch, tick_ms) = (instance.epoch, instance.tick_ms());

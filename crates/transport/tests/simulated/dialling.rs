@@ -442,3 +442,21 @@ fn l2_a_station_that_cannot_connect_to_a_parked_witness_sends_little_and_connect
     assert!(net.time_to_connect([0, 1]) < 5 * PERIOD);
     assert!(net.can_talk_within([0, 1], PERIOD));
 }
+
+#[test]
+fn l2_a_station_that_is_woken_sends_one_packet_and_no_knock() {
+    let mut net = Net::new(1, 1, LAN);
+    net.run(PERIOD);
+    let now = net.now;
+    net.nodes[1].transport.park(true, now);
+    net.run(ms(12_000));
+    let sent = net.counters(1).sent_packets;
+    net.send(0, [1], b"woken", Lane::Resent);
+    while net.texts(1).is_empty() {
+        net.run(ms(1));
+    }
+    let now = net.now;
+    net.nodes[1].transport.park(false, now);
+    net.run(ms(600));
+    assert_eq!(net.counters(1).sent_packets, sent + 1);
+}
