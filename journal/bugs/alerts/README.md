@@ -60,3 +60,5 @@
 | [1407](bug-1407-the-gate-hides-a-standing-warning.md) | The gate of the datum hid a standing flood warning | See the entry |
 | [1424](bug-1424-an-edit-hides-a-missed-crest.md) | An edit keeps a missed crest from the duty officer | See the entry |
 | [1644](bug-1644-a-renamed-stage-hides-a-missed-crest.md) | A renamed stage keeps a missed crest from the duty officer | See the entry |
+| [1883](bug-1883-an-edit-hides-a-missed-public-flood.md) | An edit of the settings keeps a missed public flood from the agency | See the entry |
+| [1884](bug-1884-a-name-that-moves-down-a-stage.md) | A name that moves to a lower stage keeps a missed crest from the duty officer | See the entry |

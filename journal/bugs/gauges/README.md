@@ -60,3 +60,5 @@
 | [1641](bug-1641-a-row-taken-for-a-header.md) | A row with a column's name in it voids all rows below | See the entry |
 | [1642](bug-1642-a-missing-level-in-a-short-row.md) | A dead sensor's short row leaves the old level standing | See the entry |
 | [1643](bug-1643-a-false-lag-straightens-a-bent-table.md) | `calibrate fit` straightens a table that is truly bent | See the entry |
+| [1885](bug-1885-a-new-header-that-is-overlooked.md) | A logger's new header is overlooked, and another column is reported as the level | See the entry |
+| [1887](bug-1887-no-warning-if-only-the-reference-turns.md) | `calibrate fit` gives no warning if only the reference's record has a turn | See the entry |

@@ -59,3 +59,4 @@
 | [1601](bug-1601-no-history-from-a-relay-after-a-long-outage.md) | History did not come back from a relay after a long outage | See the entry |
 | [1603](bug-1603-successor-never-copies-from-the-only-relay.md) | A new relay never copied the reports of the one that it replaced | See the entry |
 | [1701](bug-1701-a-half-copied-file-passes-the-runbooks-check.md) | A half-copied file of reports passed the check before a relay's removal | See the entry |
+| [1880](bug-1880-a-successor-deletes-a-young-flood.md) | A relay's successor deletes a flood's reports that passed the runbook's check | See the entry |

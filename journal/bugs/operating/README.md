@@ -72,3 +72,5 @@
 | [1620](bug-1620-an-old-backup-after-a-start.md) | An old backup is trusted without rosters if the witness has started once | See the entry |
 | [1690](bug-1690-late-reports-that-were-away.md) | A receipt deleted late reports that were away while the relay read the log | See the entry |
 | [1710](bug-1710-fleet-counts-no-relay-for-a-reach-without-stages.md) | `fleet --check` failed for a reach without stages while one relay was dead | See the entry |
+| [1881](bug-1881-a-backup-during-a-change-of-datum.md) | A backup that is made while the datum changes gives new levels the old datum | See the entry |
+| [1882](bug-1882-an-old-backup-that-is-cut-short.md) | An old backup that is restored in part is trusted without rosters | See the entry |
