@@ -45,6 +45,26 @@ fn c6_no_permit_is_made_while_an_earlier_one_is_unsigned() {
     }
 }
 
+/// An overloaded witness serves stuck reaches last, so all witnesses must agree on which those are.
+#[test]
+fn l3_a_reach_is_stuck_by_an_unsigned_permit_and_not_by_a_blackout() {
+    let mut world = World::signing(Plan::of(5, 5));
+    let (stations, witnesses) = (world.ids(Role::Station), world.founding_witnesses());
+    let stuck_after = |world: &mut World, epochs| {
+        world.run_epochs(epochs);
+        witnesses.iter().filter(|id| world.outlook(**id).is_stuck).count()
+    };
+    world.run_epochs(2);
+    world.run_for_ms(world.plan.period_ms / 2);
+    world.partition(&stations, &witnesses);
+    assert_eq!(stuck_after(&mut world, 8), 0);
+    world.heal_network();
+    world.lose(|_, message| matches!(message, Message::ToStation(ToStation::Signing { .. })));
+    assert_eq!(stuck_after(&mut world, 8), 5);
+    world.heal_network();
+    assert_eq!(stuck_after(&mut world, 6), 0);
+}
+
 #[test]
 fn c6_every_epoch_has_its_outcome_thirty_seconds_after_a_long_lack_of_signers() {
     let (mut world, outage) = short_of_a_signer(900);

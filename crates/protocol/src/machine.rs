@@ -84,6 +84,8 @@ pub struct Outlook {
     pub is_in_flood: bool,
     /// The last epoch, or the open one, had its reading in time. `None` while too few witnesses serve.
     pub is_on_time: Option<bool>,
+    /// An old permit is unsigned, and holds up every later level (C6).
+    pub is_stuck: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -146,12 +146,6 @@ impl Link {
         self.sessions.last().map(Session::round_trip)
     }
 
-    /// See [`Transport::link_delay`](crate::Transport::link_delay).
-    pub fn delay_to_a_witness(&self, now: Instant) -> Option<Duration> {
-        let is_heard = self.last_arrival.is_some_and(|at| now < at + self.period);
-        self.sessions.last().filter(|_| is_heard && self.dialler.is_some())?.delay(now)
-    }
-
     pub fn warning(&self) -> Option<&Warning> {
         self.warning.as_ref()
     }

@@ -130,12 +130,6 @@ impl Datagrams {
         self.unacknowledged.round_trip() > least + least.max(SHORTEST_QUEUE)
     }
 
-    /// What queues and retries add to a round trip.
-    pub fn delay(&self, least_by_quic: Duration, now: Instant) -> Duration {
-        let least = least_by_quic.min(self.unacknowledged.least_round_trip());
-        self.unacknowledged.mean_round_trip(now).saturating_sub(least)
-    }
-
     fn is_timed_as_near(&self) -> bool {
         self.is_near_by_quic || self.unacknowledged.least_round_trip() < FAR_ROUND_TRIP
     }

@@ -116,13 +116,6 @@ impl Unacknowledged {
         self.round_trip = sorted[self.round_trips.len() / 3].min(LONGEST_ROUND_TRIP);
     }
 
-    /// With the retries, and with what the oldest packet has waited so far.
-    pub fn mean_round_trip(&self, now: Instant) -> Duration {
-        let waited = self.packets.first().map(|it| now.saturating_duration_since(it.first_sent_at));
-        let sum: Duration = self.round_trips.iter().chain(&waited).sum();
-        sum / self.round_trips.len() as u32
-    }
-
     pub fn least_round_trip(&self) -> Duration {
         self.least_round_trip
     }

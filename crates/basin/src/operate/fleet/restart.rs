@@ -98,7 +98,12 @@ async fn new_views(reaches: &mut [Rosters], names: &[String]) -> (Vec<ReachView>
     let asked = |it: &Rosters| (it.charter().reach.to_string(), it.schedule().epoch_at(now_ms()));
     let mut asked_in = BTreeMap::from_iter(reaches.iter().map(asked));
     // The clock here may be slow.
+    let mut parkings = BTreeMap::new();
     for view in survey(reaches).await {
+        let parked = view.witnesses.iter().filter_map(|it| Some((it.name.clone(), it.parked?)));
+        if is_parked(&view) {
+            parkings.insert(view.reach.clone(), BTreeMap::from_iter(parked));
+        }
         asked_in.entry(view.reach).and_modify(|it| *it = view.epoch.unwrap_or(0).max(*it));
     }
     let period_ms = reaches.iter().map(|it| it.schedule().period_ms).max().unwrap_or(0);
@@ -106,6 +111,13 @@ async fn new_views(reaches: &mut [Rosters], names: &[String]) -> (Vec<ReachView>
     loop {
         sleep(period / 4).await;
         let mut views = survey(reaches).await;
+        // Among many reaches some turn is always just beginning, and that reach does not look well yet.
+        for view in &mut views {
+            let Some(parked) = parkings.get(&view.reach) else { continue };
+            for witness in view.witnesses.iter_mut().filter(|it| it.answers && !view.signing) {
+                witness.parked = witness.parked.or(parked.get(&witness.name).copied());
+            }
+        }
         let is_old = |view: &ReachView| view.epoch.is_some_and(|it| it <= asked_in[&view.reach]);
         let mut awaits_a_report = views.iter().any(is_old);
         for view in &mut views {
@@ -185,7 +197,32 @@ pub(super) fn discount_old_reports(
     has_any
 }
 
+/// Whether so many witnesses have parked the reach that it signs only in its turns.
+fn is_parked(view: &ReachView) -> bool {
+    view.witnesses.iter().filter(|it| it.parked.is_none()).count() < view.witnesses_needed
+}
+
+/// A parked reach has no reading to lose, and needs only enough witnesses for its next turn.
+fn objection_while_parked(view: &ReachView, names: &[String]) -> Option<String> {
+    let staying = view.witnesses.iter().filter(|it| !names.contains(&it.name));
+    let witnesses = staying.filter(|it| it.is_sound || it.parked.is_some()).count();
+    if !names.iter().all(|name| view.witnesses.iter().any(|it| it.name == *name)) {
+        Some("it is parked, so its stations can be judged only in its turn".into())
+    } else {
+        too_few_witnesses(view, witnesses)
+    }
+}
+
+fn too_few_witnesses(view: &ReachView, witnesses: usize) -> Option<String> {
+    (witnesses < view.witnesses_needed).then(|| {
+        format!("it needs {} witnesses, and would have {witnesses}", view.witnesses_needed)
+    })
+}
+
 pub(super) fn objection(view: &ReachView, names: &[String], keep: Option<u8>) -> Option<String> {
+    if is_parked(view) {
+        return objection_while_parked(view, names);
+    }
     if view.witnesses_up == 0 {
         return Some("no witness is known to be up".into());
     }
@@ -220,8 +257,8 @@ pub(super) fn objection(view: &ReachView, names: &[String], keep: Option<u8>) ->
         Some("it is not signing: see `basin fleet`".into())
     } else if view.changing {
         Some("it is changing its roster or its shares".into())
-    } else if witnesses < view.witnesses_needed {
-        Some(format!("it needs {} witnesses, and would have {witnesses}", view.witnesses_needed))
+    } else if let Some(why) = too_few_witnesses(view, witnesses) {
+        Some(why)
     } else if let Some(spread) = spread {
         Some(format!("{}: one station fewer can stop the signing", words::apart(spread)))
     } else {

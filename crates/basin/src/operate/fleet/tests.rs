@@ -280,6 +280,17 @@ fn a_restart_is_allowed_only_while_it_costs_no_epoch() {
 }
 
 #[test]
+fn a_witness_may_restart_beside_a_parked_reach_if_enough_are_left_for_its_turn() {
+    let parked = || Err(Absence::Parked(basin_reading::warning::Means::Cpu));
+    let answers = |view: ReachView| ["s11", "s14", "s50"].map(|it| may_restart(&view, it));
+    assert_eq!(answers(view([(); 4].map(|()| parked()))), [true, true, false]);
+    let dead = Err(Absence::Silent(String::new()));
+    assert_eq!(answers(view([parked(), parked(), parked(), dead])), [false, true, false]);
+    // The others sign it, and none of them can be spared.
+    assert_eq!(answers(beside(parked(), 0, report(0))), [true, false, true]);
+}
+
+#[test]
 fn a_station_that_is_out_may_restart_while_the_others_are_enough_to_sign() {
     let beside_faulty = |out: usize, cause, signed| {
         let mut report = HealthReport { signed, ..report(out) };

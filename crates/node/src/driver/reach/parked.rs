@@ -10,7 +10,7 @@ use basin_reading::warning::Warning;
 
 use super::Reach;
 use crate::clock;
-use crate::parking::Delays;
+use crate::parking::LEAST_LIMIT;
 use crate::pool::Standing;
 
 impl Reach {
@@ -41,18 +41,13 @@ impl Reach {
     pub(super) fn report_the_load(&mut self) {
         // A reach that has closed needs no place (O16).
         self.seat.take_if(|_| self.archive.is_final());
-        let is_dark = self.seat.is_some() && self.hears_too_few_stations();
-        // A longer commit shows a stall, which no parking shortens.
-        let disk = self.commits.last_took().filter(|it| *it < self.period());
-        let period = self.period();
+        // A longer commit shows a stall, which no parking shortens. A dark reach is late on any disk.
+        let slow = LEAST_LIMIT.max(self.period() / 10)..self.period();
+        let is_disk_slow = self.seat.is_some()
+            && self.commits.last_took().is_some_and(|it| slow.contains(&it))
+            && !self.hears_too_few_stations();
         if let Some(seat) = self.seat.as_mut().filter(|_| self.archive.earliest_epoch().is_some()) {
-            let link = self.links.with(|transport, now| transport.link_delay(now));
-            // A full link lets packets through and keeps no connection up, so it has no round trip to measure.
-            let received = self.links.usage().0.received_packets;
-            let has_packets = std::mem::replace(&mut seat.received_packets, received) < received;
-            let link = link.or((is_dark && has_packets).then_some(period));
-            let delays = Delays { link, disk };
-            seat.report(self.machine.outlook(), is_dark, delays, self.delta);
+            seat.report(self.machine.outlook(), is_disk_slow, self.delta);
         }
     }
 
