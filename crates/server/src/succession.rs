@@ -31,7 +31,8 @@ impl Server {
         mut successors: UnboundedReceiver<Self>,
     ) -> io::Result<()> {
         listener.set_nonblocking(true)?;
-        let threads = Threads::start(self.api.cores, self.limits)?;
+        let is_a_witness = !self.api.is_relay() && !self.api.is_station;
+        let threads = Threads::start(self.api.cores, self.limits, is_a_witness)?;
         let (mut api, offer) = self.into_offer();
         let (offer, offered) = watch::channel(offer);
         let mut work = FuturesUnordered::new();

@@ -1,12 +1,14 @@
 //! A server's threads. Each kind of work has its own, so that no kind queues behind another: the
 //! kernel gives a thread that has slept the processor within a few milliseconds.
 //!
-//! They all have the same priority, since they share the archive's locks.
+//! They share the archive's locks, so none may starve. But a witness's bulk answers are its relays' backlogs, which grow
+//! when its epochs are late. So those threads get only an eighth as much of a busy core as the others (L1).
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustix::process::{getpriority_process, setpriority_process};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use super::Limits;
@@ -15,6 +17,9 @@ use super::Limits;
 pub const STACK_BYTES: usize = 512 * 1024;
 /// So many threads of each pool may hang on disks before other work waits, if memory allows.
 const MOST_SPARE_THREADS: usize = 64;
+
+/// Linux gives a thread that is so much nicer an eighth of another's time.
+const BULK_NICENESS: i32 = 9;
 
 /// They stop once the last clone is dropped.
 #[derive(Clone)]
@@ -32,22 +37,28 @@ struct Running(Vec<Runtime>);
 
 impl Threads {
     /// Each kind of work may keep so many cores busy. With none, all runs on the caller's runtime.
-    pub fn start(cores: usize, limits: Limits) -> io::Result<Self> {
+    pub fn start(cores: usize, limits: Limits, is_a_witness: bool) -> io::Result<Self> {
         let mut running = Running(Vec::new());
         let spare = (limits.memory_bytes / 64 / STACK_BYTES).min(MOST_SPARE_THREADS);
-        let mut start = |name, threads, pool: usize| {
+        let mut start = |name, threads, pool: usize, gives_way: bool| {
             if cores == 0 {
                 return Ok(Handle::current());
             }
-            let runtime = start_runtime(runtime(name, threads).max_blocking_threads(pool + spare))?;
+            let mut builder = runtime(name, threads);
+            if gives_way {
+                let niceness = getpriority_process(None)? + BULK_NICENESS;
+                // On Linux this sets the calling thread's alone. One that is refused can still do its work.
+                builder.on_thread_start(move || _ = setpriority_process(None, niceness));
+            }
+            let runtime = start_runtime(builder.max_blocking_threads(pool + spare))?;
             let handle = runtime.handle().clone();
             running.0.push(runtime);
             io::Result::Ok(handle)
         };
         Ok(Self {
-            prompt: start("http-prompt", cores, 1)?,
-            streams: start("http-streams", cores, 1)?,
-            bulk: start("http-bulk", cores, cores + 1)?,
+            prompt: start("http-prompt", cores, 1, false)?,
+            streams: start("http-streams", cores, 1, false)?,
+            bulk: start("http-bulk", cores, cores + 1, is_a_witness)?,
             running: running.into(),
         })
     }
@@ -82,5 +93,26 @@ pub fn local_runtime() -> io::Result<Runtime> {
 impl Drop for Running {
     fn drop(&mut self) {
         self.0.drain(..).for_each(Runtime::shutdown_background);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn l1_only_a_witnesss_bulk_threads_give_way() {
+        let niceness = || getpriority_process(None).unwrap();
+        for is_a_witness in [false, true] {
+            let threads = Threads::start(1, Limits::LOCAL, is_a_witness).unwrap();
+            let bulk = (niceness() + BULK_NICENESS * i32::from(is_a_witness)).min(19);
+            let Threads { prompt, streams, .. } = &threads;
+            for (kind, expected) in
+                [(prompt, niceness()), (streams, niceness()), (&threads.bulk, bulk)]
+            {
+                assert_eq!(kind.spawn(async move { niceness() }).await.unwrap(), expected);
+                assert_eq!(kind.spawn_blocking(niceness).await.unwrap(), expected);
+            }
+        }
     }
 }
