@@ -295,7 +295,14 @@ impl Searches {
         }
         // The copying uses up the witnesses' rations, so this search would go on to ask the stations.
         let old_first = if self.copying.is_under_way(now_ms) { needed } else { old_first };
-        let old = within(old_first, recent_first.saturating_sub(1), Gaps::Owed);
+        // While the witnesses settle nothing, the gap grows for everybody. So it asks only for both ends of that.
+        let known = ledger
+            .newest(0..=closed)
+            .unwrap_or(0)
+            .max(settled.first_unpaged)
+            .max(settled.resumed_from);
+        let old_last = recent_first.saturating_sub(1).min(known.saturating_add(2 * Page::EPOCHS));
+        let old = within(old_first, old_last, Gaps::Owed);
         let blank_at =
             |epoch| ledger.page(epoch).filter(|it| it.page.missed.len() as u64 == Page::EPOCHS);
         let got = self.old.answered_by.and(self.old.asked).and_then(|it| blank_at(it.last));
