@@ -100,6 +100,14 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_witnesss_clients_leave_it_its_files_and_most_of_its_memory() {
+        let limits = |files| Allowance { files, memory_bytes: 1 << 30 }.limits_of_a_node(64);
+        assert!(limits(1024).connections + Limits::WAITING < 1024 - FILES_PER_REACH * 64);
+        assert_eq!(limits(4096).connections, Limits::node(64).connections);
+        assert_eq!(limits(4096).memory_bytes, 1 << 28);
+    }
+
+    #[test]
     fn the_least_limit_of_the_machine_and_of_all_groups_above_the_process_counts() {
         let root = tempfile::TempDir::new().unwrap();
         let limit_after = |path: &str, text: &str| {

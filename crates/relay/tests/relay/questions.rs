@@ -1,10 +1,14 @@
 //! A relay asks nothing that it has no reason to, since each question is asked for a thousand reaches.
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use axum::Router;
 use axum::extract::Request;
 use axum::middleware::map_request;
+use basin_api::client::Client;
 use basin_archive::lock;
 use basin_node::CharterFile;
 use basin_protocol::roster::Rosters;
@@ -132,4 +136,24 @@ async fn while_nothing_is_settled_it_asks_no_more_often_for_a_long_gap_than_for_
     let readings = rig.group.readings([first, *epochs.end()].into_iter());
     rig.witnesses[0].record(&readings);
     relay.until_holding(readings[0]).await;
+}
+
+#[tokio::test]
+async fn a_client_keeps_to_its_limit_at_a_silent_server_and_still_asks_the_others() {
+    let (mut rig, arrived) = (brisk(0), Arc::new(AtomicUsize::new(0)));
+    let counted = arrived.clone();
+    rig.witnesses[0].serve_instead(Router::new().fallback(move || {
+        counted.fetch_add(1, Relaxed);
+        std::future::pending::<()>()
+    }));
+    rig.start(1..2);
+    let client = Client::new(Duration::from_secs(600));
+    client.limit_requests(3);
+    for _ in 0..10 {
+        let (client, silent) = (client.clone(), rig.witnesses[0].member.http.clone());
+        tokio::spawn(async move { client.get(&silent, "/v1/reaches").await });
+    }
+    eventually("the first have arrived", async || arrived.load(Relaxed) >= 3).await;
+    let answer = client.get(&rig.witnesses[1].member.http, "/v1/reaches").await.unwrap();
+    assert_eq!((answer.status, arrived.load(Relaxed)), (200, 3));
 }
