@@ -87,12 +87,19 @@ pub fn each_at_once<T: Sync>(
     work: impl Fn(&T) -> Result<(), StoreError> + Sync,
 ) -> Result<(), StoreError> {
     const MOST_THREADS: usize = 32;
+    /// A limit on the process's data counts whole stacks.
+    const STACK_BYTES: usize = 256 * 1024;
     let do_all = |share: &[T]| share.iter().try_for_each(&work);
     if items.len() <= 2 {
         return do_all(items);
     }
     std::thread::scope(|scope| {
-        let begin = |share| (share, Builder::new().spawn_scoped(scope, move || do_all(share)));
+        let begin = |share| {
+            (
+                share,
+                Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, move || do_all(share)),
+            )
+        };
         let threads = Vec::from_iter(items.chunks(items.len().div_ceil(MOST_THREADS)).map(begin));
         threads.into_iter().try_for_each(|(share, thread)| match thread {
             Ok(thread) => thread.join().unwrap_or_else(|panic| resume_unwind(panic)),

@@ -130,10 +130,12 @@ impl<T: Send + 'static> Opener<T> {
                 lock(&ended.0).push((reach, result));
                 ended.1.notify_one();
             };
+            // The C library keeps the stacks for later threads, so large ones would count against the memory for good.
+            let builder =
+                thread::Builder::new().name("opening".into()).stack_size(basin_server::STACK_BYTES);
             if is_alone {
                 attempt();
-            } else if let Err(error) = thread::Builder::new().name("opening".into()).spawn(attempt)
-            {
+            } else if let Err(error) = builder.spawn(attempt) {
                 lock(&self.ended.0).push((reach, Err(error.into())));
             }
             self.unopened.insert(reach, Unopened { charter, is_under_way: true, why, entry });
