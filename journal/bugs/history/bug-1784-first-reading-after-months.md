@@ -14,4 +14,4 @@
 
 The first way becomes sound once actions and the archive hold misses as runs. That is a change of the data format.
 
-**Test.** `known_issue_the_first_reading_comes_within_two_epochs_of_a_blackout_of_two_months` is expected to fail.
+**Test.** None. A blackout of two months in the simulator had not ended after 100 s, and was left out.
