@@ -201,3 +201,22 @@ fn a9_a_reach_that_has_only_turns_delivers_every_crest_in_few_of_them() {
     world.run_epochs(8);
     assert_delivered(&world, world.epoch());
 }
+
+#[test]
+fn b2_false_notices_cost_a_station_no_more_than_its_ration() {
+    let (mut world, witnesses) = calm_world();
+    let liar = witnesses[0];
+    world.lose(move |it, message| it.from == liar && matches!(message, Message::Welcome(_)));
+    world.restart(0);
+    let sent = world.tap(move |it, message| match message {
+        Message::IsIt(_) | Message::Hello(_) if (it.from, it.to) == (0, liar) => Some(()),
+        _ => None,
+    });
+    for number in 0..3000 {
+        let lie = Message::Woken(Woken { number, first_epoch: 0, clock_ms: 0, word: None });
+        world.inject(liar, 0, lie.encode());
+        world.run_for_ms(2);
+    }
+    let sent = sent.take().len();
+    assert!(sent < 1000, "it sends {sent} messages");
+}

@@ -121,13 +121,20 @@ impl Node {
         if !self.on_notice(turn, from, number, Some(first_epoch)) {
             return Ok(());
         }
+        // A station pays for its bytes, so it follows up only one notice of each witness in an epoch.
+        let view = turn.view(&self.known);
+        let is_first = self.parking.followed_up.insert(from, view.epoch()) != Some(view.epoch());
         if let Some(station) = &self.station {
-            let must_ask = station.record_is_overdue(turn.view(&self.known));
-            self.on_unasked_time(turn, from, clock_ms, must_ask);
+            let is_overdue = station.record_is_overdue(view);
+            if (!self.on_unasked_time(turn, from, clock_ms) || is_overdue) && is_first {
+                turn.send(vec![from], &Message::IsIt(self.now_ms));
+            }
         }
-        // While it was parked it answered no greeting, and the repeats have grown rare.
-        self.known.recovery.greeting.hurry(&from);
-        self.stir();
+        if is_first {
+            // While it was parked it answered no greeting, and the repeats have grown rare.
+            self.known.recovery.greeting.hurry(&from);
+            self.stir();
+        }
         word.map_or(Ok(()), |word| self.on_time(turn, from, word))
     }
 }

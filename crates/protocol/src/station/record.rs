@@ -194,6 +194,7 @@ impl Record {
         identity: &Identity,
         doubted: Epoch,
         enough: usize,
+        turn_from: Epoch,
     ) -> Vec<Effect> {
         let (rosters, open) = (&view.known.rosters, view.epoch());
         let roster = rosters.at(open);
@@ -218,6 +219,9 @@ impl Record {
         let changed = self.hours.iter().filter(|(_, entries)| !entries.iter().all(stays));
         let changed = Vec::from_iter(changed.map(|(hour, _)| *hour));
         saves.extend(changed.into_iter().filter_map(|it| self.retain(it, stays)));
+        if self.waits(view, turn_from) {
+            return saves.into_iter().map(Effect::Act).collect();
+        }
         let (save, reports) = self.sign_the_oldest(view, identity);
         saves.extend(save);
         let send = reports.last().map(|(last, _)| *last).map(|last| {

@@ -451,12 +451,11 @@ fn l2_a_station_that_is_woken_sends_one_packet_and_no_knock() {
     net.nodes[1].transport.park(true, now);
     net.run(ms(12_000));
     let sent = net.counters(1).sent_packets;
-    net.send(0, [1], b"woken", Lane::Resent);
-    while net.texts(1).is_empty() {
-        net.run(ms(1));
-    }
+    // Another witness's notice comes first, and makes the quorum.
     let now = net.now;
     net.nodes[1].transport.park(false, now);
+    net.run(ms(20));
+    net.send(0, [1], b"woken", Lane::Resent);
     net.run(ms(600));
     assert_eq!(net.counters(1).sent_packets, sent + 1);
 }
