@@ -459,3 +459,12 @@ fn l2_a_station_that_is_woken_sends_one_packet_and_no_knock() {
     net.run(ms(600));
     assert_eq!(net.counters(1).sent_packets, sent + 1);
 }
+
+#[test]
+#[should_panic(expected = "the station has not noticed")]
+fn known_issue_a_parked_station_finds_a_restarted_witness_within_two_epochs() {
+    let mut net = Net::connected(1, 1, SLOW);
+    net.nodes[1].transport.park(true, net.now);
+    net.restart(0);
+    assert!(net.time_to_connect([0, 1]) < 2 * PERIOD, "the station has not noticed");
+}
