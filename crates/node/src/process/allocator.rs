@@ -16,9 +16,11 @@ const HUGE_PAGES: &str = "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864";
 /// glibc may take its own variables out of the environment, so they cannot show that a restart is over.
 const HAS_RESTARTED: &str = "BASIN_HAS_RESTARTED";
 
-/// Huge pages cost up to about 150 MiB. A witness of fewer reaches has processor time to spare.
+/// A witness of fewer reaches has processor time to spare.
 const FEWEST_REACHES: usize = 100;
-const LEAST_MEMORY_BYTES: usize = 2 << 30;
+/// An arena then gives no memory back, which can double what a witness holds. So it must have this much.
+const BASE_BYTES: usize = 1 << 30;
+const REACH_BYTES: usize = 10 << 20;
 /// Some processors have far larger ones, of which each arena would fill one.
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
@@ -62,7 +64,7 @@ impl Machine {
     fn gains_by_huge_pages(self, reaches: usize) -> bool {
         reaches >= FEWEST_REACHES
             && self.huge_page_bytes == Some(HUGE_PAGE_BYTES)
-            && self.memory_bytes >= LEAST_MEMORY_BYTES
+            && self.memory_bytes >= reaches.saturating_mul(REACH_BYTES).saturating_add(BASE_BYTES)
             && !self.limits_mappings
     }
 }
@@ -78,7 +80,7 @@ mod tests {
             memory_bytes: 3 << 30,
             limits_mappings: false,
         };
-        assert_eq!([32, 200].map(|it| usual.gains_by_huge_pages(it)), [false, true]);
+        assert_eq!([32, 200, 834].map(|it| usual.gains_by_huge_pages(it)), [false, true, false]);
         for machine in [
             Machine { huge_page_bytes: None, ..usual },
             Machine { huge_page_bytes: Some(512 << 20), ..usual },
