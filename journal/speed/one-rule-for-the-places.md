@@ -18,6 +18,10 @@ scripts/bench-overload --reaches 64 --processes 4 --witness-threads 1 --times 2 
 | A deep cut, and growth by idle time | At the tick | 45% | 44% | 22 36 41 38 54 51 51 57 |
 | The same, a quarter of the reaches at a time | Ahead | 50% | 43% | 23 45 61 64 64 64 64 64 |
 | Growth beyond the last cut's supply only by probes. A build ran beside it | Ahead | 45% | 54% | 23 39 59 64 64 64 64 64 |
+| **That, with a first cut a tenth deeper, and a prompt second one, which is kept** | Ahead | 61% | 66% | 25 36 57 64 64 64 64 64 |
+
+The last run had `--flooded-reaches 8 --rise-mm-per-min 400`, and all 128 epochs of its floods were on time. It also had a cheaper wait for reports, so its gain is not the rule's alone.
+A build ran beside it, which raised the calm cost by about a tenth, and with it the supply.
 
 ## The choices
 

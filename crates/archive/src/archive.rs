@@ -39,6 +39,8 @@ pub struct Status {
     pub caught_up: bool,
     /// It is a relay, and a quorum of witnesses could be signing without its hearing any of them.
     pub is_cut_off: bool,
+    /// It is a relay, and so many witnesses say that they have parked the reach that it cannot sign (L2).
+    pub is_parked: bool,
     /// A station or witness that has not told its status again by then is stuck, as on a stalled disk.
     pub good_until: Option<Instant>,
     /// It is a station or witness that the roster in force does not list.

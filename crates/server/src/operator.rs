@@ -93,6 +93,7 @@ fn check_health(api: &Api) -> Result<(), Refusal> {
     let is_excused = |it: &Archive| {
         awaits_founders(it)
             || is_foreign(api, it)
+            || lacks_only_parked_epochs(it)
             || (it.has_closed() && !api.is_relay() && !api.is_station)
     };
     if let Some(behind) = api.archives.values().find(|it| !it.is_healthy() && !is_excused(it)) {
@@ -100,6 +101,21 @@ fn check_health(api: &Api) -> Result<(), Refusal> {
             .coded(Code::NotCaughtUp));
     }
     Ok(())
+}
+
+/// No server has those epochs before the reach's next turn, which may be minutes away.
+fn lacks_only_parked_epochs(archive: &Archive) -> bool {
+    let status = archive.status();
+    let is_whole = |first: Epoch, latest| {
+        archive.newest_owed(first.max(archive.first_kept())..=latest).is_none()
+    };
+    status.is_parked
+        && status.caught_up
+        && !status.is_cut_off
+        && archive
+            .keyed()
+            .zip(archive.latest())
+            .is_some_and(|(keyed, latest)| is_whole(keyed.first_epoch, latest.epoch))
 }
 
 /// A new witness gets every reach of its desk, and may be seated in only some.

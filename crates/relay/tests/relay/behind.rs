@@ -12,6 +12,7 @@ use basin_api::wire::{Encoded, EventJson, ProofJson};
 use basin_archive::{Archive, Keyed, Status, now_ms};
 use basin_protocol::roster::Change;
 use basin_reading::ReachId;
+use basin_reading::warning::{Means, Warning};
 use basin_relay::leaver::keep_whole;
 use basin_server::{Limits, Server, listen};
 use futures_util::future::join_all;
@@ -31,6 +32,31 @@ async fn a_relay_without_the_key_is_behind_unless_it_reaches_witnesses_that_have
     eventually("it owns up", async || relay.archive.is_behind()).await;
     rig.witnesses[..2].iter_mut().for_each(Node::serve);
     eventually("it waits for the founding", async || !relay.archive.is_behind()).await;
+}
+
+#[tokio::test]
+async fn a_relay_that_starts_while_a_reach_is_parked_is_healthy_before_the_next_turn() {
+    let mut rig = Rig::of(group_at(1000, 0), 0, 5);
+    rig.start(0..5);
+    let reading = rig.group.reading(rig.first_epoch);
+    for witness in &rig.witnesses {
+        witness.record(&[reading]);
+        assert!(witness.archive.is_current());
+    }
+    let park = |witness: &Node| {
+        let warnings = vec![Warning::Parked(Means::Cpu)];
+        witness.archive.publish_status(Status { caught_up: true, warnings, ..Status::default() });
+    };
+    park(&rig.witnesses[0]);
+    let is_due = || rig.witnesses[0].archive.first_not_due() > rig.first_epoch + 1;
+    eventually("a parked epoch", async || is_due()).await;
+    let relay = rig.relay();
+    relay.until_holding(reading).await;
+    eventually("it catches up", async || relay.archive.status().caught_up).await;
+    assert!(!relay.is_healthy().await, "the other four may be signing");
+    park(&rig.witnesses[1]);
+    eventually("it is healthy", async || relay.is_healthy().await).await;
+    assert!(!relay.archive.is_current());
 }
 
 /// A relay that has caught up on r07.
