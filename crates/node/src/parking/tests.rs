@@ -155,8 +155,8 @@ fn l1_a_reach_that_must_park_gets_a_thread_before_any_flood_and_a_stuck_one_last
     assert!(classes.is_sorted_by(|a, b| a < b), "{classes:?}");
 }
 
-/// What real witnesses spend, in served epochs: on a waking, beyond its epochs, and on a parked epoch.
-const MEASURED_WAKING: f64 = 4.4;
+/// What witnesses spend at best, in served epochs: on a waking, beyond its epochs, and on a parked epoch.
+const MEASURED_WAKING: f64 = 1.6;
 const MEASURED_PARKED: f64 = 0.04;
 
 /// With the best places that fit, and every served epoch on time, so that no rule for the places could do better.
