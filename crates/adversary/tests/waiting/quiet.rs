@@ -109,14 +109,13 @@ fn a4_slow_votes_after_equal_bids_bring_no_second_turn() {
     assert_eq!(turns.take().into_iter().max(), Some(1));
 }
 
-/// One honest station and two of 14 liars die, so nobody can sign the next permit.
-#[test]
-fn s2_witnesses_off_duty_make_few_attempts_while_stations_are_missing() {
+/// The attempts of each witness, in turn, in the epoch after this fault among 14 `patient` liars.
+fn attempts_after(fault: impl FnOnce(&mut World)) -> [usize; 5] {
     let mut world = World::new(Plan::of(30, 5));
     world.form_gang(&Vec::from_iter(0..14), Strategy::Patient);
     assert!(world.run_until_signing());
     let epoch = world.run_epochs(2).end;
-    [0, 1, 29].into_iter().for_each(|id| world.crash(id));
+    fault(&mut world);
     let calls = world.tap(|letter, message| match message {
         Message::ToStation(ToStation::Signing { call, .. }) => {
             Some((letter.from, call.attempt?.number))
@@ -124,11 +123,30 @@ fn s2_witnesses_off_duty_make_few_attempts_while_stations_are_missing() {
         _ => None,
     });
     world.run_to_ms(world.charter.schedule.deadline_ms(epoch) - 1);
-    let attempts = BTreeSet::from_iter(calls.take());
-    let count =
-        |later| attempts.iter().filter(|it| it.0 == world.coordinator(epoch + later)).count();
-    let counts = [0, 1, 2, 3, 4].map(count);
     assert_eq!(world.level_mm(epoch), None);
+    let attempts = BTreeSet::from_iter(calls.take());
+    let count = |by| attempts.iter().filter(|it| it.0 == by).count();
+    [0, 1, 2, 3, 4].map(|later| count(world.coordinator(epoch + later)))
+}
+
+#[test]
+fn s2_witnesses_off_duty_make_few_attempts_while_stations_are_missing() {
+    let counts = attempts_after(|world| [0, 1, 29].into_iter().for_each(|id| world.crash(id)));
     assert!(counts[..2].iter().all(|it| *it >= 10), "{counts:?}");
     assert!(counts[2..].iter().all(|it| (1..=3).contains(it)), "{counts:?}");
+}
+
+/// The shares take 300 ms, and one honest station's take longer than the epoch.
+#[test]
+fn s2_witnesses_off_duty_make_few_attempts_while_stations_are_slow() {
+    let counts = attempts_after(|world| {
+        world.intercept(|letter| match Message::decode(&letter.bytes) {
+            Ok(Message::ToWitness(ToWitness::Signing(it))) if it.share.is_some() => {
+                Fate::DelayMs(if letter.from == 29 { 4000 } else { 300 })
+            }
+            _ => Fate::Pass,
+        })
+    });
+    assert!(counts[..2].iter().all(|it| *it >= 7), "{counts:?}");
+    assert!(counts[2..].iter().all(|it| (1..=4).contains(it)), "{counts:?}");
 }

@@ -26,8 +26,12 @@ pub struct Picker {
     start_by_ms: Option<u64>,
     /// It only backs others up, and so pauses after each attempt (S2).
     pub is_paced: bool,
-    /// When the pause after the last attempt or probe ends, and whether enough are free meanwhile.
-    pause: (u64, bool),
+    /// Signers have been slower than timely ones are, so further calls may only make them slower.
+    pub has_been_slow: bool,
+    /// When the last attempt or probe began.
+    began_ms: u64,
+    /// Set while enough are free, but the pause lasts.
+    paused_until_ms: Option<u64>,
 }
 
 impl Picker {
@@ -42,7 +46,9 @@ impl Picker {
             last_attempt_ms: 0,
             start_by_ms: None,
             is_paced: false,
-            pause: (0, false),
+            has_been_slow: false,
+            began_ms: 0,
+            paused_until_ms: None,
         }
     }
 
@@ -74,8 +80,11 @@ impl Picker {
         (free, awaited): (Seats, Seats),
         record_of: impl Fn(Seat) -> u8,
     ) -> Option<Seats> {
-        self.pause.1 = free.len() >= self.needed && self.is_paced && now_ms < self.pause.0;
-        if free.len() < self.needed || self.pause.1 {
+        let is_paced = self.is_paced && free.len() >= self.needed;
+        let earlier = self.attempts.checked_sub(1).filter(|_| is_paced);
+        let pause_ms = earlier.map(|it| (DELTAS_TO_ANSWER << it.min(2)) * self.delta_ms);
+        self.paused_until_ms = pause_ms.map(|ms| self.began_ms + ms).filter(|it| now_ms < *it);
+        if free.len() < self.needed || self.paused_until_ms.is_some() {
             self.start_by_ms = None;
             return None;
         }
@@ -117,7 +126,8 @@ impl Picker {
     /// Notes that a probe has begun, and returns how many attempts came before it. The next need not wait.
     pub fn on_probe(&mut self, now_ms: u64) -> u32 {
         let earlier = self.attempts;
-        self.pause = (now_ms + (DELTAS_TO_ANSWER << earlier.min(2)) * self.delta_ms, false);
+        self.has_been_slow |= earlier > 0 && now_ms > self.began_ms + 3 * self.delta_ms / 2;
+        self.began_ms = now_ms;
         self.attempts = earlier.wrapping_add(1);
         earlier
     }
@@ -135,7 +145,7 @@ impl Picker {
     }
 
     pub fn wake_at_ms(&self) -> Option<u64> {
-        self.start_by_ms.or(self.pause.1.then_some(self.pause.0))
+        self.start_by_ms.or(self.paused_until_ms)
     }
 }
 
