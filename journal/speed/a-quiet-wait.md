@@ -2,7 +2,7 @@
 
 **The problem.** Every honest report that comes by the last call counts, so liars can force the wait for reports in every epoch, and dead stations force it for two. Those epochs were the dearest, and a slow witness made its own epochs dearer still.
 
-**The result.** A forced wait costs a witness 1.25 healthy epochs, and the steady state after a cut and a witness's death costs no more than calm. **The three epochs after those faults still cost about 1.7 calm ones, and the target of 1.3 is missed.**
+**The result.** In two runs a forced wait cost a witness's workers 1.25 and 1.3 healthy epochs, and the steady state after a cut and a witness's death cost 0.9 and 1.0 calm ones. **The three epochs after those faults cost 1.8 and 1.4, so the target of 1.3 is missed.**
 
 ## The measurements
 
@@ -23,6 +23,9 @@ The figures are a witness's for one epoch of a reach. Each column is **one run**
 | Lying, the same | 40.6 | 35.7 | 31.2 |
 | Honest, later | 15.5 | 15.0 | 11.9 |
 | Lying, later | 28.9 | 27.5 | 13.3 |
+
+A second pair ran at the same time on the same cores, beside five busy simulators. Its workers' ms, before and after all changes, were 12.3 and 13.2 in honest calm, and 19.6 and 17.1 in lying calm.
+Over all reaches they were 23.6 and 20.7 in the three epochs, and 20.8 and 15.7 later. No run has the lull that is described below.
 
 The faults come in mid-epoch for some reaches, since ticks are staggered, so a wait can spill into the third epoch.
 
@@ -63,7 +66,7 @@ The simulator has neither the knocks nor change 9. By the rules, three things ar
 
 - If the sixteenth radio stalls past the last call, its word takes a round trip more, since the question waits in the same stall.
 - A station whose address changes during the wait is out of reach until 2,175 ms if it has made a promise, and otherwise until 2,325 ms.
-- A witness that reads its reports late during a wait asks the stations, which costs it more packets than their words did.
+- A witness that reads its reports late during a wait asks the stations, which costs it more packets than their words did. At first it asked while it was still reading, and on a fiftieth of a processor 9 epochs of 12 were late where the test allows 3. So a witness with under eight timely reports now waits for a lull of Δ. That scene is chaotic: five seeds gave 7 late epochs in all with the changes switched off, 11 with the early question, and 2 with the lull. A lull for every witness also gave 2, but liars could have drawn it out, and one that ended Δ before the last call gave 10.
 
 ## Why a promise may be put off
 

@@ -27,11 +27,14 @@ pub(super) struct LastCall {
     /// By station, the monotonic time from which it has had its wait.
     waited_ms: BTreeMap<NodeKey, u64>,
     has_asked: bool,
+    /// The monotonic time of the latest report.
+    heard_ms: u64,
 }
 
 impl LastCall {
     /// The station itself has sent its report.
     pub fn on_report(&mut self, instance: &Instance, now: Now, station: NodeKey) {
+        self.heard_ms = self.heard_ms.max(now.monotonic_ms);
         self.on_waited(now.monotonic_ms.saturating_add(wait_ms(instance)), station);
     }
 
@@ -53,6 +56,12 @@ impl LastCall {
         let last_call_ms = instance.last_call_ms();
         let is_needed = !self.has_asked && self.ends_ms(instance, now) != Some(last_call_ms);
         let at_ms = last_call_ms.saturating_sub(DELTAS_TO_ASK * instance.roster.delta_ms());
+        // If most reports are late, the witness is likely behind with reading them, and may well get them all.
+        // Liars cannot bring that about, so they cannot put the question off where a few radios stall.
+        let timely = self.waited_ms.values().filter(|it| now.unix_ms_at(**it) <= last_call_ms);
+        let is_behind = 2 * timely.count() < instance.roster.quorum().honest_alone();
+        let lull_ms = now.unix_ms_at(self.heard_ms) + instance.roster.delta_ms();
+        let at_ms = if is_behind { at_ms.max(lull_ms) } else { at_ms };
         is_needed.then(|| at_ms.max(instance.timely_ms()))
     }
 
