@@ -2,6 +2,16 @@
 
 [The journal's front page](../README.md) says how to read these entries.
 
+## The decisions of 0.4.0
+
+| Entry | About |
+|---|---|
+| [a-flat-profile](a-flat-profile.md) | A flat profile, and a tenth off it |
+| [a-quiet-wait](a-quiet-wait.md) | A quiet wait |
+| [backlogs](backlogs.md) | Backlogs behind new readings |
+| [one-group-through-the-faults](one-group-through-the-faults.md) | One group through the faults |
+| [one-rule-for-the-places](one-rule-for-the-places.md) | One rule for the places |
+
 ## The decisions of 0.3.0
 
 Read these first, since they replace many of the older rules below. [what-is-left](../testing/what-is-left.md) says which wrong answers they leave, and why.

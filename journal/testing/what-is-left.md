@@ -12,10 +12,9 @@ The older entries that are linked here argue with four witnesses. With five, mos
 | A station that is configured wrongly, and that nobody has checked, reports a wrong or old level | Forced. The swapped value is a level too, and a dead logger's file is a recording, which must replay. To refuse every unchecked station would stop those that are right: [decision](../gauges/gauges-are-checked-once.md) |
 | Liars make epochs of a steep flood late | Forced while a slow radio is awaited until 3,950 ms: [the floor, and the two ways round it](../agreement/the-floor-after-the-overtime.md) |
 | The scorecard misses a drift, or flags a sound gauge | Forced while the lags are unknown: [case 13](limits-checked.md). The one flag in 320 trials is not forced, and [the rules that were tried](../gauges/scoring-by-medians.md) did not end it |
-| A dam that was paused with all its clocks shows an old level | Choice, where [no hypervisor shows the pause](../dams/a-roster-endorsed-by-the-last.md#a-paused-dam). It looks like a dam whose sources are silent for a second. To ask the witnesses at each poll would blind it whenever none answers: [argument](wrong-answers-that-stay.md) |
+| A dam that was paused with all its clocks shows an old level | Choice, where [no hypervisor shows the pause](../dams/a-roster-endorsed-by-the-last.md#a-paused-dam). It looks like a dam whose sources are silent for a second. To ask the witnesses at each poll blinded it in 61 polls of 10,000: [trial](../dams/asking-at-each-poll.md) |
 | A message stands until it expires, after its consumer has changed relays | Forced while the relays cannot reach each other, since CAP ends a message only by its name: [options](../relays/levels-without-reports.md#messages-that-another-relay-has-written). That a relay without a flood does not ask its peers is a choice, which saves a request a second for each reach |
-| A server that has missed a calibration gives new readings on the old datum | Forced beside a lying witness while the signed text has no datum. That stations answer a witness whose roster they do not know is a choice, since an old position could deny it readings for good: [decision](../relays/readings-before-their-rosters.md#a-reading-without-its-datum-p121) |
-| A server that has lost its rosters gives its history without the datum | Choice. The archive would have to record which roster its readings need, which changes the data format: [decision](../relays/readings-before-their-rosters.md#a-reading-without-its-datum-p121) |
+| A server that has missed a calibration of under 10 m gives new readings on the old datum | Forced beside a lying witness while the signed text has no datum. That stations answer a witness whose roster they do not know is a choice, since an old position could deny it readings for good: [decision](../relays/readings-before-their-rosters.md#a-reading-without-its-datum-p121) |
 
 ## Stations
 
@@ -23,7 +22,7 @@ The older entries that are linked here argue with four witnesses. With five, mos
 |---|---|
 | The signed level is off by up to the tolerance | A relay without reports warns by it, or it would [hide floods](../relays/levels-without-reports.md). Forced beside dead stations, since either camp may be the liars: [case 1](limits-checked.md), [bug 500](../bugs/agreement/bug-500-flagged-gauges-let-liars-block.md). The 100 mm after shorter delays is a choice against late epochs: [bug 296](../bugs/agreement/bug-296-two-slow-radios.md). Dams [go by the bracket](../dams/dams-act-on-the-bracket.md) |
 | An epoch is signed with under 16 honest stations | Forced, because liars who behave cannot be told from honest stations: [trial](../keys/trials-on-stolen-keys.md#liars-make-up-the-16-who-sign) |
-| A cut-off station's reports are lost | Forced if its disk is lost, since no other copy can exist. The limit of 45 days is a choice that bounds its disk, and a leaver's record is not collected: [decision](../relays/a-cut-off-stations-record.md) |
+| A cut-off station's reports are lost | Forced if its disk is lost, since no other copy can exist. The limit of 400 days is a choice that bounds its disk: [decision](../relays/a-cut-off-stations-record.md) |
 
 ## Witnesses
 
@@ -33,7 +32,6 @@ The older entries that are linked here argue with four witnesses. With five, mos
 | Two readings are signed | Forced, because each side of a cut looks like a healthy reach with one dead witness: [case 3](limits-checked.md), [five witnesses](../agreement/five-witnesses.md) |
 | Lying witnesses move the signed level by up to the tolerance | Choice. A station cannot tell a report that was left out from one that was never sent: [trial](../agreement/trials-on-the-agreement.md). Dams go by the bracket |
 | Every witness lies, and stations get shares that never sign | Choice. Stations take the word of all witnesses, which saves each 9 KB in every sharing. The older sharing still signs: [decision](../keys/signed-foundings-and-commitments.md#made-up-shares) |
-| A false key is pinned for a relay, and reports are deleted | Choice. Keys in the configuration would add a step at every witness for each relay, and keys in the roster would need the offline key: [decision](../relays/receipts-for-reports.md) |
 | Reports are lost while every relay is away | Forced once the witnesses' disks are full or lost, since nothing else deletes them: [decision](../relays/receipts-for-reports.md) |
 
 ## Keys

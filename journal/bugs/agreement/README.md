@@ -47,3 +47,4 @@
 | [814](bug-814-emptied-witnesses-broke-the-order.md) | Emptied witnesses published readings out of order. Its rule [went](../../agreement/epochs-close-in-order.md) | See the entry |
 | [1160](bug-1160-slow-radios-let-liars-set-the-level.md) | Beside three slow radios, liars set every reading | See the entry |
 | [1161](bug-1161-emptied-witnesses-signed-out-of-order.md) | Emptied witnesses signed out of order | See the entry |
+| [1720](bug-1720-a-wait-doubled-the-packets.md) | A wait for reports doubled a witness's packets | See the entry |

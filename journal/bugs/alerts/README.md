@@ -62,3 +62,7 @@
 | [1644](bug-1644-a-renamed-stage-hides-a-missed-crest.md) | A renamed stage keeps a missed crest from the duty officer | See the entry |
 | [1883](bug-1883-an-edit-hides-a-missed-public-flood.md) | An edit of the settings keeps a missed public flood from the agency | See the entry |
 | [1884](bug-1884-a-name-that-moves-down-a-stage.md) | A name that moves to a lower stage keeps a missed crest from the duty officer | See the entry |
+| [1744](bug-1744-floods-without-a-place-had-few-turns.md) | Floods without a place had few turns, and floods held up the parking | See the entry |
+| [1853](bug-1853-late-crests-are-not-told.md) | The duty officer was not told of a crest in late evidence, or across a change of datum | See the entry |
+| [1854](bug-1854-relays-that-cannot-reach-each-other.md) | The cache's feed lacked a flood while the relays could not reach each other | See the entry |
+| [1859](bug-1859-a-warning-is-repeated-after-a-gap.md) | A relay without peers repeats its warning after a gap (open) | See the entry |

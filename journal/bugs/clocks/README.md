@@ -30,3 +30,4 @@
 | [1203](bug-1203-jumped-witnesses-drop-a-record.md) | Witnesses whose clocks have jumped answer for reports that they drop | See the entry |
 | [1204](bug-1204-jump-during-a-closing.md) | A jump of clocks during a closing destroys the key too soon | See the entry |
 | [1443](bug-1443-a-slow-station-in-touch-keeps-no-crest.md) | A slow station that is in touch keeps no crest | See the entry |
+| [1823](bug-1823-a-slow-clock-misdated-the-record.md) | A slow clock misdated a cut-off station's record | See the entry |

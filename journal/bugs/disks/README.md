@@ -57,3 +57,8 @@
 | [1095](bug-1095-a-relay-served-a-damaged-proof.md) | A relay served a damaged proof of the key | See the entry |
 | [1205](bug-1205-power-cut-loses-reports.md) | One power cut loses the reports of signed readings | See the entry |
 | [1402](bug-1402-a-failed-first-start-loses-the-rosters.md) | A failed first start after the upgrade passed for a loss of the rosters | See the entry |
+| [1742](bug-1742-a-harmless-slow-disk-prolonged-a-blackout.md) | A harmless slow disk prolonged a blackout | See the entry |
+| [1824](bug-1824-a-crowded-relay-lost-its-newest-reports.md) | A power cut at a crowded relay and its witnesses lost 16 epochs of reports | See the entry |
+| [1826](bug-1826-receipts-for-an-unmounted-disk.md) | A relay signed for reports that had gone with a mounted disk | See the entry |
+| [1830](bug-1830-zeros-passed-for-a-power-cut.md) | Zeros at the end of the log of marks passed for a power cut | See the entry |
+| [1851](bug-1851-an-upgraded-station-takes-lost-rosters-for-none.md) | An upgraded station took lost rosters for none | See the entry |

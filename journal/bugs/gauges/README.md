@@ -62,3 +62,4 @@
 | [1643](bug-1643-a-false-lag-straightens-a-bent-table.md) | `calibrate fit` straightens a table that is truly bent | See the entry |
 | [1885](bug-1885-a-new-header-that-is-overlooked.md) | A logger's new header is overlooked, and another column is reported as the level | See the entry |
 | [1887](bug-1887-no-warning-if-only-the-reference-turns.md) | `calibrate fit` gives no warning if only the reference's record has a turn | See the entry |
+| [1857](bug-1857-a-wild-gauge-is-sound.md) | A gauge that was never right was signed as `sound` | See the entry |

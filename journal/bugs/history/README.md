@@ -60,3 +60,13 @@
 | [1603](bug-1603-successor-never-copies-from-the-only-relay.md) | A new relay never copied the reports of the one that it replaced | See the entry |
 | [1701](bug-1701-a-half-copied-file-passes-the-runbooks-check.md) | A half-copied file of reports passed the check before a relay's removal | See the entry |
 | [1880](bug-1880-a-successor-deletes-a-young-flood.md) | A relay's successor deletes a flood's reports that passed the runbook's check | See the entry |
+| [1780](bug-1780-backlog-crowds-out-readings.md) | An outage's backlog crowded out new readings | See the entry |
+| [1781](bug-1781-dark-reach-costs-more-each-day.md) | A dark reach cost more each day | See the entry |
+| [1782](bug-1782-searches-grow-without-a-quorum.md) | Without a quorum of witnesses, the searches grew | See the entry |
+| [1784](bug-1784-first-reading-after-months.md) | After months, the first reading waits for the whole outage to be closed (open) | See the entry |
+| [1820](bug-1820-reports-left-with-their-witness.md) | Reports left with the last witness that held them | See the entry |
+| [1821](bug-1821-a-swapped-out-station-destroyed-its-record.md) | A station that was swapped out in an outage destroyed its record | See the entry |
+| [1822](bug-1822-long-outages-lost-their-start.md) | An outage of months lost its oldest reports | See the entry |
+| [1825](bug-1825-a-gap-was-filled-without-its-reports.md) | A relay served a reading from a gap long before it had the reports | See the entry |
+| [1827](bug-1827-an-old-relay-did-not-know-a-new-one.md) | An old relay could not get reports back from a new one | See the entry |
+| [1833](bug-1833-reports-of-a-roster-without-a-voucher.md) | The reports of a roster that never got a voucher have no proof (open) | See the entry |

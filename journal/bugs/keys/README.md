@@ -52,3 +52,4 @@
 | [1602](bug-1602-rebuild-after-a-growth-is-refused.md) | A rebuild just after a growth was refused for a false reason | See the entry |
 | [1700](bug-1700-no-warning-of-a-dropped-seats-raw-heir.md) | No warning said that the heirs of dropped seats would report raw stages | See the entry |
 | [1886](bug-1886-no-warning-of-a-vacant-seats-raw-newcomer.md) | No warning says that a vacant seat's newcomer will report raw stages | See the entry |
+| [1829](bug-1829-a-dropped-seat-did-not-fit.md) | A resize could drop seats that no longer fitted back in | See the entry |

@@ -21,3 +21,7 @@
 | [727](bug-727-witness-stayed-postponed.md) | A witness that had shed an epoch went on holding back leaders' proposals | See the entry |
 | [815](bug-815-a-stranger-hid-a-witness.md) | A stranger at one of a name's addresses hid the witness | See the entry |
 | [841](bug-841-new-machine-heard-of-no-links.md) | A reach that started again within its process never heard of its links. It is [fixed](../../operating/warnings-are-typed.md) | See the entry |
+| [1721](bug-1721-copies-for-a-slow-witness.md) | A slow witness was sent each report several times | See the entry |
+| [1741](bug-1741-idle-witnesses-parked-after-a-partition.md) | Idle witnesses parked after a partition | See the entry |
+| [1762](bug-1762-false-notices-cost-a-station-bytes.md) | False notices of waking cost a station bytes without limit | See the entry |
+| [1858](bug-1858-a-station-keeps-a-lost-port.md) | A station never left a UDP port that its carrier had lost | See the entry |

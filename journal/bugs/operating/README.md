@@ -74,3 +74,7 @@
 | [1710](bug-1710-fleet-counts-no-relay-for-a-reach-without-stages.md) | `fleet --check` failed for a reach without stages while one relay was dead | See the entry |
 | [1881](bug-1881-a-backup-during-a-change-of-datum.md) | A backup that is made while the datum changes gives new levels the old datum | See the entry |
 | [1882](bug-1882-an-old-backup-that-is-cut-short.md) | An old backup that is restored in part is trusted without rosters | See the entry |
+| [1740](bug-1740-may-restart-never-said-yes-in-an-overload.md) | `may-restart` never said yes in an overload | See the entry |
+| [1743](bug-1743-a-short-blackout-stopped-the-turns.md) | A short blackout stopped the turns | See the entry |
+| [1761](bug-1761-a-witness-restarts-in-a-parked-reach.md) | A witness that restarted in a parked reach gave false advice, and forgot a flood | See the entry |
+| [1855](bug-1855-fleet-passes-beside-a-silent-relay-with-the-stages.md) | `fleet --check` passed while the only relay with a reach's stages was silent | See the entry |

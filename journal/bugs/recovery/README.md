@@ -37,3 +37,5 @@
 | [1011](bug-1011-stations-and-witnesses-lost-together.md) | A reach that lost 15 stations and two witnesses lost its key | See the entry |
 | [1045](bug-1045-closed-reach-blocks-recover.md) | A closed reach blocked `basin recover` for the open ones | See the entry |
 | [1263](bug-1263-unfounded-reach-blocks-a-recovery.md) | A reach that awaits its founding blocks the recovery of all others | See the entry |
+| [1828](bug-1828-a-station-vouched-for-a-damaged-reading.md) | A station said that it remembered an epoch whose reading was damaged | See the entry |
+| [1832](bug-1832-an-old-disk-drops-the-record.md) | A station that is put back drops the rest of its record (open) | See the entry |

@@ -44,3 +44,10 @@
 | [1239](bug-1239-the-cache-denied-reports.md) | The cache denied reports that its second relay had | See the entry |
 | [1331](bug-1331-a-hanging-name-stalled-a-relay.md) | One witness's hanging name stalled a relay | See the entry |
 | [1403](bug-1403-position-goes-round-the-gate.md) | A question by position went round the gate of the datum | See the entry |
+| [1745](bug-1745-a-relay-that-started-during-parking-was-unhealthy.md) | A relay that started during parking was unhealthy | See the entry |
+| [1760](bug-1760-a-parked-flood-was-told-once-a-minute.md) | A flooding reach stayed parked while calm ones woke | See the entry |
+| [1783](bug-1783-roles-overrun-their-limits.md) | Relays and witnesses overran their own limits | See the entry |
+| [1831](bug-1831-unknown-before-the-journal-was-read.md) | A starting witness said `unknown` of readings that it had served | See the entry |
+| [1850](bug-1850-a-leap-is-served-on-the-old-datum.md) | A lying witness had a reading served 300 m off (partly open) | See the entry |
+| [1852](bug-1852-clients-take-a-sources-word-for-the-datum.md) | The Python client and `export` took a source's word for the datum (partly open) | See the entry |
+| [1856](bug-1856-a-lying-witness-keeps-a-bracket-wide.md) | A lying witness kept a relay's bracket wide | See the entry |
