@@ -83,6 +83,5 @@ def test_a_relay_keeps_a_flood_whose_stage_was_raised(tmp_path):
     demand_a_floods_reports(tmp_path, "relay1")
 
 
-@pytest.mark.xfail(strict=True, raises=LostFloodError, reason="it is not told of young floods")
-def test_known_issue_a_relays_successor_keeps_a_flood_whose_stage_was_raised(tmp_path):
+def test_a_relays_successor_keeps_a_flood_whose_stage_was_raised(tmp_path):
     demand_a_floods_reports(tmp_path, "relay3")

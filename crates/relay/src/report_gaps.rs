@@ -188,8 +188,8 @@ async fn fill_until_it_fails(
     }
 }
 
-/// Copies a peer's reports that are too old for [`fill`], unless the rule would delete them here.
-/// It never returns.
+/// Takes over a peer's findings of floods, and copies its reports that are too old for [`fill`], unless the
+/// rule would delete them here. It never returns.
 pub async fn copy_floods(reach: Arc<Reach>, peer: String, rule: ReportRetention) {
     let mut done = BTreeSet::new();
     loop {
@@ -204,30 +204,38 @@ async fn copy_listed(
     reach: &Arc<Reach>,
     peer: &str,
     rule: &ReportRetention,
-    done: &mut BTreeSet<Epoch>,
+    done: &mut BTreeSet<(Epoch, bool)>,
 ) -> Result<(), Untaken> {
     let (client, first_epoch) = (&reach.services.client, first_epoch(reach).await);
     let listed: Vec<Epoch> = client.get_json(peer, &reach.path("reports/held")).await?;
     let floods: BTreeSet<Epoch> =
         client.get_json(peer, &reach.path("reports/held?floods=yes")).await?;
     let old = rule.epochs_of_floods_alone(reach.archive.open_epoch());
-    for span in listed.into_iter().map(ReportFiles::span_of) {
+    let is_kept = |span: &RangeInclusive<Epoch>| *span.end() >= old.start.max(first_epoch);
+    // Of every age, and before any copying: the peer may be gone by the time that a file is old. It may have
+    // judged by stages that have since been raised, or by late reports that the witnesses have deleted.
+    let spans = floods.iter().copied().map(ReportFiles::span_of).filter(is_kept);
+    let open = reach.archive.open_epoch();
+    let firsts = Vec::from_iter(spans.map(|it| *it.start()).filter(|it| *it <= open));
+    let archive = reach.archive.clone();
+    let note = move || {
+        let Some(files) = archive.report_files() else { return Ok(()) };
+        firsts.into_iter().try_for_each(|first| files.note(Finding::Flood, first))
+    };
+    reach.disk.aside(note).await??;
+    for span in listed.into_iter().map(ReportFiles::span_of).filter(is_kept) {
         let (first, end, rule) = (*span.start(), span.end().saturating_add(1), rule.clone());
-        if end <= old.start.max(first_epoch) || old.end <= first || done.contains(&first) {
+        // A file that was passed over as calm may yet be found to hold a flood.
+        let judged = (first, floods.contains(&first));
+        if old.end <= first || done.contains(&judged) {
             continue;
         }
-        let (archive, is_a_flood) = (reach.archive.clone(), floods.contains(&first));
-        // The peer may have judged it by stages that have since been raised.
-        let judge = move || match archive.report_files().filter(|_| is_a_flood) {
-            Some(files) => files.note(Finding::Flood, first).map(|()| false),
-            None => rule.is_proved_calm(&span),
-        };
-        let is_calm = reach.disk.aside(judge).await??;
+        let is_calm = reach.disk.aside(move || rule.is_proved_calm(&span)).await??;
         let mut next = (!is_calm).then_some(first);
         while let Some(from) = next {
             next = fill_first_gaps(reach, peer, from..end, 0..0).await?;
         }
-        done.insert(first);
+        done.insert(judged);
     }
     Ok(())
 }

@@ -8,6 +8,9 @@ A relay that is not replaced keeps them. evidence.md promises `flood_report_days
 
 **Cause.** `copy_listed` in `relay/src/report_gaps.rs` takes a peer's finding of a flood only for files older than `report_days`. By then the leaver has gone. Step 6 compares reports, and not findings.
 
-**Fix.** Open. Note the peer's floods of every age, and have step 6 compare `reports/held?floods=yes`.
+**Fix.** A relay notes its peers' floods of every age that it keeps, before it copies any file. Step 6 also compares `reports/held?floods=yes`.
+By the code, a file that had been passed over as calm was never looked at again in that run, though the peer found a flood in it later. It now is.
 
-**Test.** `test_known_issue_a_relays_successor_keeps_a_flood_whose_stage_was_raised` in `interop/test_floods_at_a_new_relay.py`.
+**Cost.** A relay asks every ten minutes, so step 6 may take that much longer after a new finding.
+
+**Test.** `test_a_relays_successor_keeps_a_flood_whose_stage_was_raised` in `interop/test_floods_at_a_new_relay.py`.
