@@ -65,6 +65,13 @@ def test_a_relay_may_go_only_once_its_successor_has_its_reports(
 
         if link_fails:
             fail_at(link, epoch)
+            # A relay also copies from those that the witnesses name, which must not lead round the link.
+            basin.kill(*WITNESSES)
+            for name in WITNESSES:
+                text = basin.config(name).read_text()
+                linked = text.replace(basin.address("relay1"), f"127.0.0.1:{link.server_port}")
+                basin.config(name).write_text(linked)
+                basin.join(name)
         relays = f"127.0.0.1:{link.server_port},{basin.address('relay3')}"
         basin.run("enrol", "desk", f"--relays={relays}")
         basin.join("relay3")
