@@ -25,12 +25,22 @@ def demand_the_datum_or_a_refusal(home: Path, path: str, datum: str) -> None:
                 raise WrongDatumError(served)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongDatumError, reason="the proof is restored last")
-def test_known_issue_an_old_backup_that_is_cut_short_is_doubted(nodes):  # noqa: F811
+def test_an_old_backup_that_is_cut_short_is_doubted(nodes):  # noqa: F811
     home, backup = nodes / "w2", nodes / "cut.backup"
     backup.write_bytes((FIXTURES / "format-10.backup").read_bytes()[:-1])
     with pytest.raises(subprocess.CalledProcessError):
         restore(backup, home)
+    demand_the_datum_or_a_refusal(home, READING, "NAVD88")
+
+
+def test_a_backup_of_a_doubted_history_is_doubted(nodes):  # noqa: F811
+    home, cut, copy = nodes / "w2", nodes / "cut.backup", nodes / "copy.backup"
+    cut.write_bytes((FIXTURES / "format-10.backup").read_bytes()[:-1])
+    with pytest.raises(subprocess.CalledProcessError):
+        restore(cut, home)
+    command = BASIN, "backup", "witness", home / "config.toml", "-o", copy
+    subprocess.run(command, capture_output=True, check=False)
+    restore(copy, home)
     demand_the_datum_or_a_refusal(home, READING, "NAVD88")
 
 
@@ -68,6 +78,5 @@ def test_a_backup_has_a_datum_that_changed_before_it(tmp_path):
     demand_the_new_datum(tmp_path, changes_meanwhile=False)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongDatumError, reason="it reads the rosters first")
-def test_known_issue_a_backup_has_a_datum_that_changes_meanwhile(tmp_path):
+def test_a_backup_has_a_datum_that_changes_meanwhile(tmp_path):
     demand_the_new_datum(tmp_path, changes_meanwhile=True)

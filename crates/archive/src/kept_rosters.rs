@@ -24,6 +24,8 @@ const NAME: &str = "rosters";
 /// Marks an archive that has had that file, or is known to lack rosters. It comes second, or a power cut during
 /// the upgrade would pass for a loss.
 const MARKER: &str = "format-11";
+/// Marks a history to which a restore has added readings whose rosters it may not have brought.
+const UNPROVED_RESTORE: &str = "unproved-restore";
 
 pub enum KeptRosters {
     /// The amendments, not yet checked.
@@ -61,6 +63,14 @@ fn read(dir: &Path) -> Saved<Vec<Bytes>> {
 /// The amendments that an archive's directory is known to hold, not yet checked. It changes no file.
 pub fn rosters_on_disk(dir: &Path) -> Result<Vec<Bytes>, StoreError> {
     Ok(read(dir).unless_damaged()?.unwrap_or_default())
+}
+
+/// Whether an archive's directory shows that its history may need further rosters. It changes no file.
+pub fn may_lack_rosters_on_disk(dir: &Path) -> Result<bool, StoreError> {
+    // The marker comes second, so it is read first.
+    let has_had_them = saved::exists(&dir.join(MARKER))?;
+    Ok(saved::exists(&dir.join(UNPROVED_RESTORE))?
+        || has_had_them && read(dir).unless_damaged()?.is_none())
 }
 
 impl Archive {
@@ -133,6 +143,21 @@ impl Archive {
         }
     }
 
+    /// Whether a restore may have added readings without their rosters, and no peer has answered since.
+    pub fn has_an_unproved_restore(&self) -> Result<bool, StoreError> {
+        Ok(saved::exists(&self.dir().join(UNPROVED_RESTORE))?)
+    }
+
+    /// Notes that durably, or takes the note back.
+    pub fn set_unproved_restore(&self, is_unproved: bool) -> Result<(), StoreError> {
+        let path = self.dir().join(UNPROVED_RESTORE);
+        let set = || match is_unproved {
+            true => durable::replace(&path, b"", PUBLIC_MODE),
+            false => durable::remove_if_present(&path).and_then(|_| durable::sync_parent(&path)),
+        };
+        set().map_err(at(&path))
+    }
+
     /// Its owner could not find all the rosters that its readings may need.
     pub fn doubt_its_rosters(&self) {
         if self.store().newest_signed().is_some() {
@@ -148,7 +173,19 @@ impl Archive {
             self.signal_change();
             // The callers must not wait for the disk, and a server that has left may never get another page.
             let archive = self.clone();
-            std::thread::Builder::new().spawn(move || archive.keep_rosters()).ok();
+            std::thread::Builder::new().spawn(move || archive.save_the_trust()).ok();
+        }
+    }
+
+    /// After a failure, the next start asks the peers again.
+    fn save_the_trust(&self) {
+        self.keep_rosters();
+        let held = lock(&self.keeping().saved).clone();
+        if held.is_some()
+            && self.all_amendments().is_none_or(|all| Some(all) == held)
+            && let Err(error) = self.set_unproved_restore(false)
+        {
+            tracing::warn!(%error, "cannot note that the restored history has its rosters");
         }
     }
 

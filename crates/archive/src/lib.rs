@@ -35,7 +35,7 @@ pub use archive::{Archive, Keyed, Status};
 pub use basin_api::lock;
 pub use disk::{DiskSpace, HUNG_AFTER};
 pub use gains::Gains;
-pub use kept_rosters::{KeptRosters, rosters_on_disk};
+pub use kept_rosters::{KeptRosters, may_lack_rosters_on_disk, rosters_on_disk};
 pub use present::since_boot;
 pub use reports::{Finding, RECENT_REPORT_EPOCHS, ReportCursor, ReportFiles, SPARE_REPORT_EPOCHS};
 pub use store::{

@@ -13,6 +13,7 @@ use basin_protocol::statement::{Digest, decode};
 use basin_reading::{Epoch, GroupKey, ReachId};
 use rustix::fs::{Access, access};
 
+use crate::saved_rosters::generation_of;
 use crate::{data_format, files, keys, process};
 
 /// The fields are those of the node's configuration.
@@ -106,8 +107,12 @@ impl Home<'_> {
 
     /// The witness serves this proof until it has a newer one. If no other node has any, clients could
     /// otherwise neither export its history nor copy it.
-    pub fn restore_proof_of_key(&self, reach: ReachId, proof: &[u8]) -> std::io::Result<()> {
-        files::replace(&self.restored_proof_path(reach), proof, files::PUBLIC_MODE)
+    pub fn restore_proof_of_key(&self, reach: ReachId, proof: &[u8]) -> Result<()> {
+        // A newer backup's proof shows which rosters that backup's readings need.
+        if generation_of(self.restored_proof(reach)?) > generation_of(Some(proof.into())) {
+            return Ok(());
+        }
+        Ok(files::replace(&self.restored_proof_path(reach), proof, files::PUBLIC_MODE)?)
     }
 
     fn restored_proof_path(&self, reach: ReachId) -> PathBuf {

@@ -44,7 +44,7 @@ pub fn add_saved_rosters(
         }
         KeptRosters::Lost => false,
     };
-    if !has_all {
+    if !has_all || archive.has_an_unproved_restore()? {
         archive.doubt_its_rosters();
     }
     Ok(())
@@ -90,7 +90,7 @@ pub(crate) fn generation_in_state(dir: &Path) -> u64 {
     generations.max().unwrap_or(0)
 }
 
-fn generation_of(proof: Option<Vec<u8>>) -> u64 {
+pub(crate) fn generation_of(proof: Option<Vec<u8>>) -> u64 {
     let head = proof.and_then(|it| decode::<Settled<Record>>(&it).ok());
     head.map_or(0, |it| it.value.entry.generation)
 }

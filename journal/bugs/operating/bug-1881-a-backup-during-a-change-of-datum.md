@@ -7,6 +7,8 @@ If the datum changes before the backup, the answer is right.
 
 **Cause.** `make` in `operate/backup/history.rs` reads the rosters and the proof of the key first, and the readings last. Nothing in the backup then shows that a roster is lacking.
 
-**Fix.** Open. Copy no reading newer than the newest that was on the disk before the rosters were read.
+**Fix.** The backup reads the rosters again after the readings, and adds them if there are more. A restore that ends before them is in doubt, by the fix of bug 1882.
+To stop at the newest reading from before the rosters were read would also do, but the pages would need the same cut.
+A witness that knows that it may lack rosters now says so in a record of its backup, `LacksRosters`. It used to leave its rosters out and rely on its proof of the key, which may be older than the readings.
 
-**Test.** `test_known_issue_a_backup_has_a_datum_that_changes_meanwhile` in `interop/test_backups_without_a_datum.py`.
+**Test.** `test_a_backup_has_a_datum_that_changes_meanwhile` and `test_a_backup_of_a_doubted_history_is_doubted`, in `interop/test_backups_without_a_datum.py`.

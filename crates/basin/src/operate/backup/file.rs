@@ -38,7 +38,10 @@ pub enum Record {
     /// The witnesses' word for the key and the first epoch. A witness checks it by its rosters as it starts.
     ProofOfKey(Vec<u8>),
     /// The amendments that give the readings their datums, if there are any. A witness checks them as it starts.
+    /// They come before the readings, and again after them if there are more by then.
     Rosters(Vec<Vec<u8>>),
+    /// The witness knew that the readings may need further rosters.
+    LacksRosters,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -12,8 +12,8 @@ use std::{fmt, fs};
 use anyhow::{Context, Result, bail, ensure};
 use basin_api::client::Client;
 use basin_api::wire::text::Text;
-use basin_archive::Archive;
 use basin_archive::snapshot::{outcomes_on_disk, pages_on_disk};
+use basin_archive::{Archive, may_lack_rosters_on_disk};
 use basin_node::keys::{load_first_epoch, load_pin, pin_path, save_pin};
 use basin_node::{Charters, Home, WitnessConfig};
 use basin_protocol::consensus::Settled;
@@ -68,16 +68,10 @@ pub fn make(config: &Path, output: &Path) -> Result<()> {
         let (first_epoch, now) = (load_first_epoch(&pin), reach.schedule.epoch_at(now_ms()));
         // It is read first, since the backup must reach the newest page that it names.
         let proof = home.proof_of_key(id)?.map(Record::ProofOfKey);
-        // A restored witness would take some of the rosters for all.
-        let has_all = home.generation_seen(&rosters)? <= rosters.newest().generation;
-        if !has_all {
-            note(format_args!(
-                "warning: {id}: it lacks rosters, so a restore needs another witness"
-            ));
+        let mut tally = copy(reach, first_epoch, amendments_of(&rosters), &dir, &mut writer)?;
+        for record in later_news_of_rosters(home, &mut rosters)? {
+            writer.add(&record)?;
         }
-        let known = rosters.since(1).iter().filter(|_| has_all);
-        let amendments = known.filter_map(|it| it.amendment.as_ref().map(encode));
-        let mut tally = copy(reach, first_epoch, amendments.collect(), &dir, &mut writer)?;
         if let Some(proof) = proof {
             tally.count(&proof);
             writer.add(&proof)?;
@@ -101,6 +95,28 @@ pub fn make(config: &Path, output: &Path) -> Result<()> {
     ensure!(faults.is_empty(), "{} is written, but lacks a reach: {faults}", output.display());
     require_whole(tallies).with_context(|| format!("{} is written", output.display()))?;
     say(format_args!("Wrote {}. It holds no secret.", output.display()))
+}
+
+fn amendments_of(rosters: &Rosters) -> Vec<Vec<u8>> {
+    rosters.since(1).iter().filter_map(|it| it.amendment.as_ref().map(encode)).collect()
+}
+
+/// A running witness may take a roster, and readings under it, while the older readings are copied.
+fn later_news_of_rosters(home: Home, rosters: &mut Rosters) -> Result<Vec<Record>> {
+    let (id, written) = (rosters.charter().reach, rosters.newest().generation);
+    // The signs of a lack are read first, since the rosters only grow.
+    let is_in_doubt = may_lack_rosters_on_disk(&home.archive_dir(id))?;
+    let seen = home.generation_seen(rosters)?;
+    home.add_saved_rosters(rosters)?;
+    let (newest, mut records) = (rosters.newest(), Vec::new());
+    if newest.generation > written {
+        records.push(Record::Rosters(amendments_of(rosters)));
+    }
+    if newest.is_open() && (is_in_doubt || seen > newest.generation) {
+        note(format_args!("warning: {id}: it lacks rosters, so a restore needs another witness"));
+        records.push(Record::LacksRosters);
+    }
+    Ok(records)
 }
 
 /// A witness makes its files ahead of time, even before the founding. One that cannot be read may hold anything.
@@ -172,7 +188,7 @@ fn copy(
 }
 
 pub fn check(reader: Reader, first: Reach, keys: Option<&Path>) -> Result<()> {
-    let tallies = read(reader, first, |reach, key| {
+    let compare_keys = |reach: &Reach, key: &GroupKey| {
         match keys.map(|dir| dir.join(format!("{}.pem", reach.id))) {
             None => note(format_args!("{}: under the key {}", reach.id, key.to_text())),
             Some(path) => {
@@ -182,7 +198,8 @@ pub fn check(reader: Reader, first: Reach, keys: Option<&Path>) -> Result<()> {
             }
         }
         Ok(None)
-    })?;
+    };
+    let tallies = read(reader, first, compare_keys, |_, _| Ok(()))?;
     let mut absent = keys.map(reaches_with_keys_in).transpose()?.unwrap_or_default();
     absent.retain(|id| tallies.iter().all(|it| it.reach.id != *id));
     require_whole(tallies)?;
@@ -222,19 +239,12 @@ pub fn restore(reader: Reader, first: Reach, config: &Path) -> Result<()> {
     let _lock = home
         .lock()
         .with_context(|| format!("{} must be stopped, and its files usable", home.name))?;
-    let outcome = read(reader, first, |reach, key| {
+    let open = |reach: &Reach, key: &GroupKey| {
         let archive = open_archive(home, &served, reach, key)?;
         restored.extend(archive.as_ref().map(Archive::reach));
         Ok(archive)
-    });
-    let outcome = outcome.and_then(|tallies| {
-        for Tally { reach, proof_of_key, .. } in
-            tallies.iter().filter(|it| restored.contains(&it.reach.id))
-        {
-            proof_of_key.iter().try_for_each(|it| home.restore_proof_of_key(reach.id, it))?;
-        }
-        Ok(tallies)
-    });
+    };
+    let outcome = read(reader, first, open, |id, proof| home.restore_proof_of_key(id, proof));
     // Root may have made these files, and the witness must be able to write them.
     let mut chown = Command::new("chown");
     chown.args(["-R", "--reference"]).args([home.identity, &home.data_dir.canonicalize()?]);
@@ -278,10 +288,14 @@ fn open_archive(
 }
 
 /// Verifies each record, and then adds it to the archive that `open` gives for its reach, if any.
+///
+/// What shows the rosters that the readings need comes last, and `keep_proof` saves it. So the archive is in
+/// doubt until then, however the restore ends.
 fn read(
     mut reader: Reader,
     first: Reach,
     mut open: impl FnMut(&Reach, &GroupKey) -> Result<Option<Archive>>,
+    keep_proof: impl Fn(ReachId, &[u8]) -> Result<()>,
 ) -> Result<Vec<Tally>> {
     let (mut next, mut tallies) = (Some(first), Vec::new());
     while let Some(reach) = next {
@@ -289,16 +303,28 @@ fn read(
         let mut read_reach = || {
             let key = GroupKey::from_bytes(&reach.key)?;
             let archive = open(&reach, &key)?;
-            loop {
+            let was_in_doubt =
+                archive.as_ref().map(Archive::has_an_unproved_restore).transpose()?;
+            archive.iter().try_for_each(|it| it.set_unproved_restore(true))?;
+            let next = loop {
                 let record = match reader.next()? {
-                    None => return anyhow::Ok(None),
-                    Some(Record::Reach(next)) => return Ok(Some(next)),
+                    None => break None,
+                    Some(Record::Reach(next)) => break Some(next),
                     Some(record) => record,
                 };
                 reach.verify(&key, &record)?;
                 archive.iter().try_for_each(|archive| add_to(archive, &record))?;
                 tally.count(&record);
+            };
+            if let Some(archive) = archive {
+                tally.proof_of_key.iter().try_for_each(|it| keep_proof(reach.id, it))?;
+                // An older backup says nothing of the newer readings that a failed restore has left.
+                let is_older = tally.span.map(|it| it.1) < archive.latest().map(|it| it.epoch);
+                if !(tally.lacks_rosters || was_in_doubt == Some(true) && is_older) {
+                    archive.set_unproved_restore(false)?;
+                }
             }
+            anyhow::Ok(next)
         };
         next = read_reach().with_context(|| format!("in the history of {}", reach.id))?;
         note(&tally);
@@ -326,7 +352,10 @@ impl Reach {
                 let forged = readings.par_chunks(share).find_map_first(|it| key.first_forged(it));
                 forged.map(|it| it.reading.epoch)
             }
-            Record::FromTheStart | Record::ProofOfKey(_) | Record::Rosters(_) => None,
+            Record::FromTheStart
+            | Record::ProofOfKey(_)
+            | Record::Rosters(_)
+            | Record::LacksRosters => None,
             Record::Authority(_) | Record::Reach(_) => bail!("a record is out of place"),
         };
         forged.map_or(Ok(()), |epoch| bail!("a signature is false, at epoch {epoch}"))
@@ -348,7 +377,11 @@ fn add_to(archive: &Archive, record: &Record) -> Result<()> {
             outcomes.extend(readings.iter().map(outcome));
         }
         Record::Rosters(amendments) => archive.restore_rosters(amendments)?,
-        Record::Authority(_) | Record::Reach(_) | Record::FromTheStart | Record::ProofOfKey(_) => {}
+        Record::Authority(_)
+        | Record::Reach(_)
+        | Record::FromTheStart
+        | Record::ProofOfKey(_)
+        | Record::LacksRosters => {}
     }
     for conflict in archive.record(&outcomes)? {
         note(format_args!(
@@ -369,6 +402,7 @@ struct Tally {
     span: Option<(Epoch, Epoch)>,
     coverage: Coverage,
     proof_of_key: Option<Vec<u8>>,
+    lacks_rosters: bool,
 }
 
 impl Tally {
@@ -381,6 +415,7 @@ impl Tally {
             span: None,
             coverage: Coverage::default(),
             proof_of_key: None,
+            lacks_rosters: false,
         }
     }
 
@@ -413,6 +448,7 @@ impl Tally {
                     .expect_pages_before(head.and_then(|it| it.value.state.first_unpaged()));
                 self.proof_of_key = Some(proof.clone());
             }
+            Record::LacksRosters => self.lacks_rosters = true,
             Record::FromTheStart => self.coverage.trust_its_start(),
             Record::Authority(_) | Record::Reach(_) | Record::Rosters(_) => {}
         }

@@ -52,7 +52,7 @@ fn back_up_with(dir: &Path, later: &[(Epoch, Outcome)], amendments: Vec<Vec<u8>>
 fn read_into(dir: &Path, archive: Option<&Archive>) -> Result<()> {
     let mut reader = Reader::open(&dir.join("backup"))?;
     let Some(Record::Reach(first)) = reader.next()? else { bail!("no reach") };
-    read(reader, first, |_, _| Ok(archive.cloned())).map(drop)
+    read(reader, first, |_, _| Ok(archive.cloned()), |_, _| Ok(())).map(drop)
 }
 
 #[test]
@@ -75,6 +75,24 @@ fn a_backup_brings_the_rosters_of_its_history() {
     read_into(dir.path(), Some(&new)).unwrap();
     let kept = new.kept_rosters().unwrap();
     assert!(matches!(kept, basin_archive::KeptRosters::Found(it) if it == ["amendment"]));
+}
+
+#[test]
+fn a_restore_that_ends_early_is_in_doubt_until_one_as_new_is_whole() {
+    let [dir, older] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    back_up(dir.path(), &[reading(3622, 1234)]);
+    back_up(older.path(), &[]);
+    let (path, new_dir) = (dir.path().join("backup"), dir.path().join("new"));
+    let (sound, new) = (fs::read(&path).unwrap(), Archive::open(&new_dir, ID, SCHEDULE).unwrap());
+    for length in (200..sound.len()).rev().step_by(499) {
+        fs::write(&path, &sound[..length]).unwrap();
+        assert!(read_into(dir.path(), Some(&new)).is_err());
+        read_into(older.path(), Some(&new)).unwrap();
+        assert!(may_lack_rosters_on_disk(&new_dir).unwrap(), "{length} bytes");
+        fs::write(&path, &sound).unwrap();
+        read_into(dir.path(), Some(&new)).unwrap();
+        assert!(!may_lack_rosters_on_disk(&new_dir).unwrap(), "{length} bytes");
+    }
 }
 
 #[test]
