@@ -19,9 +19,8 @@ def test_a_new_header_moves_the_level(sample_of):  # noqa: F811
     demand_the_new_column(sample_of([*OLD, "seconds,temp,level_mm", *["@,17,3410"] * 8]))
 
 
-@pytest.mark.xfail(strict=True, raises=FalseLevelError, reason="it passes for a torn row")
 @pytest.mark.parametrize("name", ["temp_2105123456", 'rain 8" gauge'])
-def test_known_issue_a_new_header_with_an_odd_name_moves_the_level(sample_of, name):  # noqa: F811
+def test_a_new_header_with_an_odd_name_moves_the_level(sample_of, name):  # noqa: F811
     demand_the_new_column(sample_of([*OLD, f"seconds,{name},level_mm", *["@,17,3410"] * 8]))
 
 
@@ -29,6 +28,5 @@ def test_a_new_header_adds_a_first_column_and_renames_the_last(sample_of):  # no
     demand(sample_of([*OLD, "record,seconds,level_mm,battery", *["7,@,3410,12"] * 12]), 3410)
 
 
-@pytest.mark.xfail(strict=True, raises=NoReportError, reason="it passes for the old header")
-def test_known_issue_a_new_header_adds_a_first_column(sample_of):  # noqa: F811
+def test_a_new_header_adds_a_first_column(sample_of):  # noqa: F811
     demand(sample_of([*OLD, "record,seconds,level_mm,volts", *["7,@,3410,12"] * 12]), 3410)

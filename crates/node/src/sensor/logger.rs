@@ -5,7 +5,8 @@
 
 use anyhow::{Result, anyhow, ensure};
 
-use super::trace::{COLUMNS, Columns, Row, Trace};
+use self::headers::parts;
+use super::trace::{Columns, Row, Trace};
 use crate::measurement::{has_value, is_no_data_code, parse_whole_mm};
 use crate::table;
 
@@ -35,62 +36,6 @@ pub(super) fn read(text: &str) -> Result<(Trace, Option<String>)> {
         outcome = outcome.or(read);
     }
     outcome.map(|()| (Trace::from_rows(log.rows), log.last_bad))
-}
-
-/// Cuts the text above each new header. Gives each part with the number of lines above it.
-fn parts(text: &str) -> Vec<(usize, &str)> {
-    let (mut parts, mut start, mut end, mut lines_above) = (Vec::new(), 0, 0, 0);
-    let (mut header, mut is_below_header) = (None::<&str>, false);
-    for (number, line) in text.split_inclusive('\n').enumerate() {
-        let names = line.trim();
-        // A power cut may tear a repeated header, or the row before it.
-        let is_repeat = header.is_some_and(|it| names.ends_with(it) || it.starts_with(names));
-        let is_header = !is_repeat && is_a_header(names, header);
-        let is_respelt = is_header && header.is_some_and(|it| letters(it) == letters(names));
-        // A line of units may follow a header.
-        if is_header && !is_respelt && (!is_below_header || Columns::read(line).is_ok()) {
-            parts.push((lines_above, &text[start..end]));
-            (start, lines_above, header) = (end, number, Some(names));
-        }
-        is_below_header = is_respelt || header.is_some_and(|it| names.ends_with(it));
-        end += line.len();
-    }
-    parts.push((lines_above, &text[start..]));
-    parts
-}
-
-/// What every spelling of a header has in common.
-fn letters(header: &str) -> String {
-    table::keyword(header).replace(['"', '_'], "")
-}
-
-/// A row may name a column too: as a unit, in a remark, or where a torn header has run into it.
-fn is_a_header(line: &str, header_above: Option<&str>) -> bool {
-    let cells = || table::rough_cells(line);
-    let is_a_column =
-        |it: &str| it.starts_with(char::is_alphabetic) && COLUMNS.contains(&&*table::keyword(it));
-    let first = cells().next().unwrap_or_default();
-    let is_comment = first.starts_with('#') && first != "#";
-    let ends_in_a_unix_time =
-        |it: &str| it.bytes().rev().take_while(u8::is_ascii_digit).count() > 9;
-    let runs_into_a_row =
-        first.starts_with(char::is_alphabetic) && cells().any(ends_in_a_unix_time);
-    if is_comment || runs_into_a_row || !cells().any(is_a_column) {
-        return false;
-    }
-    if cells().all(|it| it.parse::<f64>().is_err()) {
-        // An odd quote belongs to a remark of several lines.
-        return line.matches('"').count().is_multiple_of(2);
-    }
-    // With a number it needs both names. A torn row may have run into the first.
-    COLUMNS.iter().all(|column| cells().any(|it| table::keyword(it).ends_with(column)))
-        && !header_above.is_some_and(|header| begins_with_a_row(&format!("{header}\n{line}")))
-}
-
-fn begins_with_a_row(text: &str) -> bool {
-    Columns::read(text).is_ok_and(|(columns, mut lines)| {
-        matches!(lines.next(), Some(Ok(row)) if columns.offset_ms(&row.cells).is_ok())
-    })
 }
 
 #[derive(Default)]
@@ -180,3 +125,4 @@ fn is_in_doubt(
 
 #[cfg(test)]
 mod habit_tests;
+mod headers;

@@ -104,3 +104,51 @@ fn a_header_in_another_spelling_keeps_what_the_decimals_mean() {
     let rows = "0,1002.000\n\"Seconds\",\"Level mm\",\"Note\"\n60,998.000\n";
     assert_eq!(last_level_mm(rows), Some(998));
 }
+
+#[test]
+fn no_new_header_is_overlooked() {
+    const NAMES: [&str; 9] =
+        ["seconds", "level_mm", "extra", "unit", "temp_2105123456", "rain 8\" gauge", "1", "2", ""];
+    let rows = |names: &[&str], minutes: std::ops::Range<i64>, level_mm: &str| {
+        let row = |minute: i64| {
+            let cells = names.iter().map(|name| match *name {
+                "seconds" => (START_S + 60 * minute).to_string(),
+                "level_mm" => level_mm.into(),
+                _ => "17".into(),
+            });
+            Vec::from_iter(cells).join(",") + "\n"
+        };
+        names.join(",") + "\n" + &String::from_iter(minutes.map(row))
+    };
+    for seed in 0..2000 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let old = Vec::from_iter(HEADER.trim().split(','));
+        let mut new = Vec::from_iter(NAMES.into_iter().filter(|_| below(rng, 3) > 0));
+        (1..new.len()).for_each(|at| new.swap(at, below(rng, at + 1)));
+        let has = |name| new.contains(&name);
+        // After a number, a header looks like a row.
+        if !has("seconds") || new.iter().take_while(|it| **it != "seconds").any(|it| it.len() == 1)
+        {
+            continue;
+        }
+        let filler = ["", "\n", "\0\0", "\u{feff}"][below(rng, 4)];
+        let text = rows(&old, 0..3, "3400") + filler + &rows(&new, 3..9, "3410");
+        let level_mm = if has("level_mm") { 3410 } else { 3400 };
+        assert_eq!(read(&text).unwrap().0.level_mm(i64::MAX), Some(level_mm), "{text}");
+    }
+}
+
+#[test]
+fn the_rows_below_tell_new_first_columns_from_a_torn_row() {
+    for (old, rows) in [
+        ("seconds,level_mm,volts\nT00,990,12", "record,seconds,level_mm,volts\n7,T60,995,12"),
+        (
+            "site,seconds,level_mm,volts\nMill,T00,990,12",
+            "Mill,site,seconds,level_mm,volts\nMill,T60,995,12",
+        ),
+        ("seconds,level_mm\nT00,990", "seconds,level_mm\n\n# units\nseconds,mm\nT60,995"),
+    ] {
+        let text = format!("{old}\n{rows}\n").replace('T', &(START_S / 100).to_string());
+        assert_eq!(read(&text).unwrap().0.level_mm(i64::MAX), Some(995), "{text}");
+    }
+}
