@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import pytest
-
 from support.basin import small_basin
 from support.gauge import tcp_gauge
 from support.system import get_json, wait_for
@@ -56,8 +54,7 @@ def test_a_missed_public_flood_is_told(tmp_path):
     demand_a_missed_flood(tmp_path, "alert", {})
 
 
-@pytest.mark.xfail(strict=True, raises=UntoldError, reason="the feed keeps no former stages")
-def test_known_issue_a_missed_public_flood_is_told_though_its_stage_is_renamed(tmp_path):
+def test_a_missed_public_flood_is_told_though_its_stage_is_renamed(tmp_path):
     demand_a_missed_flood(tmp_path, "alert", {PUBLIC: PUBLIC.replace("Flood", "High water")})
 
 
@@ -65,7 +62,6 @@ def test_a_missed_crest_is_told_though_two_stages_get_new_names(tmp_path):
     demand_a_missed_flood(tmp_path, "stage", {"Major flood": "Crisis", "Disaster": "Catastrophe"})
 
 
-@pytest.mark.xfail(strict=True, raises=UntoldError, reason="the name takes its former level")
-def test_known_issue_a_missed_crest_is_told_though_a_name_moves_down_a_stage(tmp_path):
+def test_a_missed_crest_is_told_though_a_name_moves_down_a_stage(tmp_path):
     edits = {"Disaster": "Catastrophe", "Major flood": "Disaster"}
     demand_a_missed_flood(tmp_path, "stage", edits)

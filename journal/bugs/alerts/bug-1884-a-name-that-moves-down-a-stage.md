@@ -6,6 +6,7 @@
 
 **Cause.** `Ladder::applied_to` in `notices/teller.rs` matches by name first. So the lower stage is judged at the higher's level, and the former ladder loses its lower level.
 
-**Fix.** Open. Match by level first, and by name only among the stages that are left.
+**Fix.** `Ladder::successors` matches the stages by level first and by name first, and takes the match that keeps the most and the lowest former levels. By level alone, a ladder whose stages are each raised to the next one's level would lose its lowest.
+What was told of a stage follows that stage if another takes its name.
 
-**Test.** `test_known_issue_a_missed_crest_is_told_though_a_name_moves_down_a_stage` in `interop/test_missed_floods_and_new_settings.py`.
+**Test.** `test_a_missed_crest_is_told_though_a_name_moves_down_a_stage` in `interop/test_missed_floods_and_new_settings.py`.

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::common::Common;
 use super::message::{Alert, Dates, Document, EXPIRE_MS, Heading, RENEW_MS, Settings};
+use super::thresholds::Thresholds;
 use crate::AlertStatus::Actual;
 use crate::course::{Course, height, is_still_at};
 use crate::evidence::Evidence;
@@ -37,6 +38,9 @@ pub struct Given {
     pub course: Course,
     /// The digest of the settings, and when they last changed. New stages raise no alert for the past.
     settings: Option<(String, u64)>,
+    /// Those of the settings, and the former ones, which judge the floods that the relay has missed.
+    #[serde(default)]
+    thresholds: Thresholds,
 }
 
 #[derive(Clone, Copy)]
@@ -77,7 +81,10 @@ impl Given {
     pub fn configure(&mut self, settings: &Settings, now_ms: u64) {
         let digest = settings.digest();
         let since = |(old, since_ms)| if old == digest { now_ms.min(since_ms) } else { now_ms };
+        let untold_ms = self.alerts.back().map_or(0, |it| it.reading.time_ms.saturating_add(1));
+        let has_changed = self.settings.as_ref().is_some_and(|it| it.0 != digest);
         let since_ms = self.settings.take().map_or(0, since);
+        self.thresholds.configure(settings, since_ms, has_changed.then_some(untold_ms));
         self.settings = Some((digest, since_ms));
     }
 
@@ -119,6 +126,20 @@ impl Given {
     pub(super) fn was_ever_due(&self, common: &Alert, new_datum_ms: Option<u64>) -> bool {
         let due_ms = common.heading().sent_ms.max(new_datum_ms.unwrap_or(0));
         self.settings.as_ref().is_none_or(|(_, since_ms)| due_ms >= *since_ms)
+            || self.thresholds.were_passed_by(common)
+    }
+
+    /// The common changes of stage that were due. Once a flood is, so is the rest of it.
+    pub(super) fn due_changes<'a>(
+        &self,
+        common: &'a Common,
+        new_datum_ms: Option<u64>,
+    ) -> impl Iterator<Item = &'a Alert> {
+        let mut is_due = false;
+        common.changes().filter(move |it| {
+            is_due = is_due && !it.begins_a_flood || self.was_ever_due(it, new_datum_ms);
+            is_due
+        })
     }
 
     /// Where the common alerts that lead on from the last message begin.

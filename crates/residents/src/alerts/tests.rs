@@ -2,6 +2,7 @@
 
 mod brackets;
 mod datum;
+mod edits;
 mod language;
 mod late;
 mod notices;

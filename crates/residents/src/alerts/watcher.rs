@@ -131,9 +131,9 @@ impl Watcher {
         self.judge(latest, clock_ms, uptime_ms);
         if let Some(teller) = &mut self.teller {
             teller.heard_ms = latest.map(|it| it.time_ms);
-            let changes = self.common.iter().flat_map(Common::changes);
             let new_datum_ms = teller.ledger().new_datum_ms;
-            let changes = changes.filter(|it| self.given.was_ever_due(it, new_datum_ms));
+            let changes =
+                self.common.iter().flat_map(|it| self.given.due_changes(it, new_datum_ms));
             teller.note_alerts(
                 &self.given,
                 &Vec::from_iter(self.earlier.iter().chain(changes)),

@@ -3,6 +3,7 @@
 //! It has no place of its own among the epochs. The feed's watcher shows it each reading as it derives the course,
 //! and shows them again from any epoch that has gained evidence. The [`Ledger`] keeps a notice from being made twice.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use basin_reading::Datum;
@@ -53,16 +54,36 @@ struct Ladder {
 }
 
 impl Ladder {
+    /// The place's stage that stands for each of its own, by its own names.
+    ///
+    /// A stage keeps its name or its level. If names have moved along the ladder, the match that keeps the most
+    /// and the lowest levels counts, since a crest goes untold at a level that is lost.
+    fn successors<'a>(&self, place: &'a Place) -> BTreeMap<&str, &'a Stage> {
+        let matched = |passes: [bool; 2]| {
+            let mut found = BTreeMap::<&str, &Stage>::new();
+            for by_name in passes {
+                for (name, level_mm) in &self.levels_mm {
+                    let fits = |it: &&Stage| {
+                        let is_alike =
+                            if by_name { it.name == *name } else { it.level_mm == *level_mm };
+                        is_alike && found.values().all(|taken| taken.name != it.name)
+                    };
+                    if let Some(stage) = place.stages.iter().find(fits) {
+                        found.entry(name).or_insert(stage);
+                    }
+                }
+            }
+            found
+        };
+        std::cmp::max_by_key(matched([true, false]), matched([false, true]), |found| {
+            (found.len(), Reverse(found.keys().map(|it| self.levels_mm[*it]).min()))
+        })
+    }
+
     fn applied_to(&self, place: &Place) -> Place {
-        let is_lost = |name: &String| place.stages.iter().all(|it| it.name != *name);
-        let is_renamed = |it: &Stage| {
-            self.levels_mm.iter().any(|(name, mm)| *mm == it.level_mm && is_lost(name))
-        };
-        let at_its_level = |it: &Stage| match self.levels_mm.get(&it.name) {
-            Some(&level_mm) => Some(Stage { level_mm, ..it.clone() }),
-            None => is_renamed(it).then(|| it.clone()),
-        };
-        let mut stages = Vec::from_iter(place.stages.iter().filter_map(at_its_level));
+        let at_its_level =
+            |(name, it): (&str, &Stage)| Stage { level_mm: self.levels_mm[name], ..it.clone() };
+        let mut stages = Vec::from_iter(self.successors(place).into_iter().map(at_its_level));
         stages.sort_by_key(|it| it.level_mm);
         Place { stages, hysteresis_mm: self.hysteresis_mm, ..place.clone() }
     }
@@ -110,6 +131,14 @@ impl Teller {
                 (ledger.former, ledger.new_datum_ms) = (None, Some(now_ms))
             }
             Some(old) => {
+                // What was told of a stage does not hold for another that has taken its name.
+                let successors = old.successors(place);
+                for Turn { said, held, .. } in &mut ledger.turns {
+                    let names = said.iter_mut().map(|it| &mut it.name).chain(held);
+                    for name in names.filter(|it| ladder.levels_mm.contains_key(*it)) {
+                        successors.get(name.as_str()).inspect(|it| name.clone_from(&it.name));
+                    }
+                }
                 if let Some(from_ms) = ledger.ladder_from_ms.take() {
                     let untold_ms = ledger.turns.last().map_or(0, |it| it.time_ms + 1);
                     ledger.former = Some((old.clone(), from_ms.max(untold_ms)));
