@@ -29,6 +29,5 @@ def test_a_swap_warns_of_a_newcomer_without_a_table(tmp_path):
     demand_a_warning(tmp_path, vacates=False)
 
 
-@pytest.mark.xfail(strict=True, raises=UnwarnedError, reason="the table left with the vacate")
-def test_known_issue_a_vacant_seats_newcomer_without_a_table_is_warned_of(tmp_path):
+def test_a_vacant_seats_newcomer_without_a_table_is_warned_of(tmp_path):
     demand_a_warning(tmp_path, vacates=True)

@@ -6,6 +6,6 @@
 
 **Cause.** A `vacate` takes the table out of the roster, as a shrink does. `warn_of_raw_newcomers` in `authority/calibrations.rs` asks an earlier roster only for a dropped seat.
 
-**Fix.** Open. Ask the last roster that seated the leaver, however it left.
+**Fix.** The warning asks the last roster that seated the leaver, whether it is still seated, was vacated or was dropped.
 
-**Test.** `test_known_issue_a_vacant_seats_newcomer_without_a_table_is_warned_of` in `interop/test_vacant_seats_tables.py`.
+**Test.** `test_a_vacant_seats_newcomer_without_a_table_is_warned_of` in `interop/test_vacant_seats_tables.py`.

@@ -264,15 +264,19 @@ fn check_roster(before: &Roster, after: &Roster, later: &[&Change]) -> Result<Op
 /// Without a datum, a newcomer that has no table reports its own stage among calibrated levels.
 pub fn warn_of_raw_newcomers(rosters: &Rosters, list: &List, after: &Roster) -> Vec<String> {
     let before = rosters.newest();
-    // A dropped seat's table left the roster with it.
-    let had_a_table = |station| {
-        let last = rosters.since(0).iter().rfind(|it| it.station_seat(station).is_some());
-        rosters.is_dropped(station) && last.is_some_and(|it| it.annex.tables.contains_key(station))
+    // The table leaves the roster with its station, however that left. A vacancy's key is made from the station's.
+    let had_a_table = |leaver: &NodeKey| {
+        let vacancy_of = |key| basin_reading::Member::vacancy(0, key).key;
+        let is_it = |key: &NodeKey| !key.is_vacant() && [*key, vacancy_of(*key)].contains(leaver);
+        let last = rosters.since(0).iter().rev().find_map(|roster| {
+            let station = roster.stations.iter().find(|it| is_it(&it.key))?;
+            Some(roster.annex.tables.contains_key(&station.key))
+        });
+        last.unwrap_or(false)
     };
     let swaps = list.steps.iter().filter_map(|it| it.change.swap());
     let raw = swaps.filter(|(outgoing, incoming)| {
-        (before.annex.tables.contains_key(outgoing) || had_a_table(outgoing))
-            && !after.annex.tables.contains_key(&incoming.key)
+        had_a_table(outgoing) && !after.annex.tables.contains_key(&incoming.key)
     });
     let added = list.steps.iter().filter_map(|it| it.change.resize()).flat_map(|it| &it.joining);
     let swaps = list.steps.iter().filter_map(|it| it.change.swap());
