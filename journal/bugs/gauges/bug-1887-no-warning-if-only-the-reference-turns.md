@@ -7,6 +7,14 @@ A fall of 120 mm before a rise of 2 m also ends the warning, and gave a table 62
 
 **Cause.** `may_hide_a_lag` and `best_lag` in `operate/calibrate/curve.rs` look for a turn in the whole reference, and not in the time that was compared. Any turn of 100 mm is enough.
 
-**Fix.** Open. Look for the turn among the pairs, and compare it with their range.
+**Fix.** The turn is sought at the times of the station's own samples. A station without one gets no table. The whole command is refused only if the reference has none either, so one short record stops no other station's fit.
 
-**Test.** None yet. `demand_the_true_table` in `interop/test_fit_of_a_bent_table.py` shows it if the seated stations' records go on through a fall.
+**Still open.** A small turn leaves an error: `known_issue_a_small_turn_gives_the_true_table`. A rule that the turn be a fifth of the range was built, and gained nothing. These are the worst errors of 25 fits each, with lags of up to 600 s, after a rise of 2 m in two hours:
+
+| Fall since, at 72 mm an hour | 144 mm | 288 | 432 | 576 | 792 | 1,008 | 1,440 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Error | 38 mm | 49 | 56 | 51 | 47 | 53 | 12 |
+
+Only a fall of most of the range ends the error, and to demand that would refuse days of a usual recession.
+
+**Test.** `a_turn_counts_only_within_the_stations_record` in `operate/calibrate/curve.rs`.

@@ -49,6 +49,9 @@ pub struct Fit {
     /// Nine in ten residuals at steady flow are within this. `None` if the flow was never steady.
     pub steady_mm: Option<f64>,
     pub bands: Vec<Band>,
+    /// The river moved too fast, and one way only, in the time that was compared. A lag and a bend of the table
+    /// then look alike.
+    pub may_hide_a_lag: bool,
 }
 
 /// The residuals in one band of levels.
@@ -66,7 +69,8 @@ impl Fit {
     /// Beyond the record the table keeps the shape of `in_force`, which may know of higher floods.
     /// Its levels must count from the same zero as the reference's.
     pub fn new(stages: &Series, reference: &Series, in_force: Option<&Table>) -> Result<Self> {
-        let lag = best_lag(stages, reference);
+        let compared = reference.at_the_times_of(stages);
+        let lag = best_lag(stages, reference, &compared);
         let pairs = pairs(stages, reference, lag, 1);
         let count = pairs.len();
         ensure!(count >= MIN_SAMPLES, "only {count} samples are from times that the reference has");
@@ -80,22 +84,23 @@ impl Fit {
             spread_mm: quantile(pairs, 0.75, size_mm),
             movement_mm: quantile(pairs, 0.75, |it| it.movement_mm),
         };
+        let bands = Vec::from_iter(bands(&pairs).into_iter().map(band));
         Ok(Self {
+            may_hide_a_lag: !has_a_turn(&compared)
+                && bands.iter().any(|it| it.movement_mm > MAX_UNTURNED_MM),
             lag_s: lag.seconds,
             range_mm: [pairs[0].level_mm, pairs[count - 1].level_mm],
             steady_mm: (steady.len() >= MIN_SAMPLES).then(|| quantile(&steady, 0.9, size_mm)),
-            bands: bands(&pairs).into_iter().map(band).collect(),
+            bands,
             table,
         })
     }
 
-    /// Whether the river moved one way only, and too fast. A lag and a bend of the table then look alike.
-    pub fn may_hide_a_lag(&self, reference: &Series) -> bool {
-        !has_a_turn(reference) && self.bands.iter().any(|it| it.movement_mm > MAX_UNTURNED_MM)
-    }
-
     /// Why the table should not be ordered.
     pub fn objection(&self) -> Option<String> {
+        if self.may_hide_a_lag {
+            return Some("the river moves fast and does not turn in its record".into());
+        }
         if self.steady_mm.is_some_and(|it| it > MAX_STEADY_RESIDUAL_MM) {
             return Some("it does not follow the reference at steady flow".into());
         }
@@ -137,7 +142,7 @@ fn pairs(stages: &Series, reference: &Series, lag: Lag, stride: usize) -> Vec<Pa
     pairs
 }
 
-fn best_lag(stages: &Series, reference: &Series) -> Lag {
+fn best_lag(stages: &Series, reference: &Series, compared: &Series) -> Lag {
     /// A glitch counts for no more than this.
     const CAP_MM: f64 = 300.0;
     /// Still water fits every lag, so a lag must gain this much for each second to be believed.
@@ -148,7 +153,7 @@ fn best_lag(stages: &Series, reference: &Series) -> Lag {
     let low_mm = reference.samples().iter().map(|it| it.1).min().unwrap_or(0).into();
     let none = Lag { seconds: 0, low_mm, depth_mm: f64::INFINITY };
     // Unless the river turns, a table can take up any lag, and noise would choose one.
-    if !has_a_turn(reference) {
+    if !has_a_turn(compared) {
         return none;
     }
     let enough = MIN_SAMPLES.max(pairs(stages, reference, none, stride).len() * 9 / 10);
@@ -175,8 +180,8 @@ fn best_lag(stages: &Series, reference: &Series) -> Lag {
     }
 }
 
-fn has_a_turn(reference: &Series) -> bool {
-    f64::from(reference.turn_mm()) >= MIN_BAND_MM
+pub fn has_a_turn(levels: &Series) -> bool {
+    f64::from(levels.turn_mm()) >= MIN_BAND_MM
 }
 
 fn band_width_mm(pairs: &[Pair]) -> f64 {
@@ -297,7 +302,7 @@ mod tests {
         let reference = reference.without_glitches();
         let fit = Fit::new(&stages, &reference, None).unwrap();
         let error_mm = fit.table.points().iter().map(|it| it.0.abs_diff(it.1)).max().unwrap();
-        (fit.lag_s, error_mm, fit.may_hide_a_lag(&reference))
+        (fit.lag_s, error_mm, fit.may_hide_a_lag)
     }
 
     fn recession_mm(second: f64) -> f64 {
@@ -318,13 +323,36 @@ mod tests {
 
     #[test]
     fn a_steep_rise_is_refused_and_a_slow_fall_hides_little_of_a_lag() {
-        let river_mm = |second: f64| {
-            2000.0 - 1000.0 * (std::f64::consts::PI * (second / 7200.0 - 1.0).clamp(0.0, 1.0)).cos()
-        };
         for (seed, true_s) in (0..100).zip([-600, -300, 0, 300, 600].into_iter().cycle()) {
-            assert!(fit(river_mm, 6, true_s, seed).2, "a table for {true_s} s, seed {seed}");
+            assert!(fit(rise_mm, 6, true_s, seed).2, "a table for {true_s} s, seed {seed}");
             let (_, error_mm, is_refused) = fit(recession_mm, 6, true_s, seed);
             assert!(!is_refused && error_mm <= 100, "{error_mm} mm for {true_s} s, seed {seed}");
+        }
+    }
+
+    fn rise_mm(second: f64) -> f64 {
+        2000.0 - 1000.0 * (std::f64::consts::PI * (second / 7200.0 - 1.0).clamp(0.0, 1.0)).cos()
+    }
+
+    #[test]
+    fn a_turn_counts_only_within_the_stations_record() {
+        let series = |hours: i64, lag_s: i64| {
+            let mm = |second: i64| rise_mm(second.min(12 * 3600 - second) as f64) as i32;
+            Series::from_iter((0..hours * 3600).step_by(60).map(|it| (1000 * it, mm(it - lag_s))))
+        };
+        let objection =
+            |hours| Fit::new(&series(hours, 600), &series(12, 0), None).unwrap().objection();
+        assert!(objection(6).is_some() && objection(12).is_none());
+    }
+
+    #[test]
+    #[should_panic(expected = "the table is off")]
+    fn known_issue_a_small_turn_gives_the_true_table() {
+        let river_mm = |second: f64| rise_mm(second) - (second - 14_400.0).max(0.0) / 50.0;
+        for (seed, true_s) in (0..25).zip([-600, -300, 0, 300, 600].into_iter().cycle()) {
+            let (_, error_mm, is_refused) = fit(river_mm, 10, true_s, seed);
+            assert!(error_mm <= 100, "{error_mm} mm at {true_s} s");
+            assert!(is_refused || error_mm <= 25, "the table is off by {error_mm} mm");
         }
     }
 

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use basin_protocol::roster::{Calibration, Table};
 use basin_reading::{Datum, Epoch};
 
-use super::curve::Fit;
+use super::curve::{Fit, has_a_turn};
 use super::records::{self, Records};
 use super::series::Series;
 use crate::authority::register::Register;
@@ -70,7 +70,7 @@ pub async fn run(args: Args) -> Result<()> {
         (station, stages.and_then(|it| Fit::new(it, &reference, in_force.as_ref())))
     }));
     ensure!(
-        !fits.values().flatten().any(|it| it.may_hide_a_lag(&reference)),
+        has_a_turn(&reference) || !fits.values().flatten().any(|it| it.may_hide_a_lag),
         "the river moves fast in this record and does not turn, so a gauge's lag cannot be told from a \
          bend in its table: go on recording until it has turned by 100 mm"
     );

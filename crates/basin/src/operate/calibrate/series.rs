@@ -34,6 +34,12 @@ impl Series {
         rise_mm.min(fall_mm)
     }
 
+    /// At those of the other's times that it has.
+    pub fn at_the_times_of(&self, other: &Self) -> Self {
+        let sample = |&(time_ms, _): &(i64, i32)| Some((time_ms, self.at(time_ms)?.round() as i32));
+        Self(other.0.iter().filter_map(sample).collect())
+    }
+
     pub fn map(&self, convert: impl Fn(i32) -> i32) -> Self {
         Self(self.0.iter().map(|&(time_ms, mm)| (time_ms, convert(mm))).collect())
     }
