@@ -5,8 +5,6 @@ import time
 from pathlib import Path
 from unittest import mock
 
-import pytest
-
 from support.clock import Clock
 from support.joined import WITNESSES, Joined, commissioned
 from support.system import get_json, status_of, wait_for

@@ -65,7 +65,7 @@ def test_a_relay_may_go_only_once_its_successor_has_its_reports(
 
         if link_fails:
             fail_at(link, epoch)
-            # A relay also copies from those that the witnesses name, which must not lead round the link.
+            # It also copies from the relays that the witnesses name, so those lead to the link.
             basin.kill(*WITNESSES)
             for name in WITNESSES:
                 text = basin.config(name).read_text()

@@ -2,7 +2,7 @@
 
 import pytest
 
-from test_gauge_mishaps import FalseLevelError, NoReportError
+from test_gauge_mishaps import FalseLevelError
 from test_loggers_of_mixed_rows import demand, sample_of  # noqa: F401
 from test_sensor import station_file  # noqa: F401
 

@@ -3,8 +3,6 @@
 import subprocess
 from pathlib import Path
 
-import pytest
-
 from support.system import BASIN
 from test_lists_with_datums import NO_STAGES, order, sheet, steady, tables
 
