@@ -73,6 +73,15 @@ The simulator has neither the knocks nor change 9. By the rules, three things ar
 The model in `crates/protocol/tests/unanimous_model.rs` finds no second reading with it. It finds one if the witness goes on trusting the early time, and one if a witness that already holds the proposal takes the word as anything but a question.
 The wait itself ends on the same evidence as before, so no report is left out that counted.
 
+## Built and removed: probing the stand-ins
+
+Commit "Probe the stand-ins where signers are missing" had a coordinator first call the signers who were not among its last winners, from the third attempt on, while two holders were absent.
+In the simulator an honest station of a stuck reach gave 10 shares in three epochs, not 91. In one real run a witness's calls in those epochs were 97, 16 and 16, against 112, 34 and 44, and its workers' mean time was 26 ms against 31.
+The three epochs still cost 1.7 calm ones over all reaches.
+
+It made 4 epochs of 12 late on a fiftieth of a processor, where the test allows 3 and the build without it passes. Three narrower triggers gave 4 too: an absent last winner, a fourth attempt, and three quick attempts.
+The likely cause is that a slow witness takes late offers for absent ones, which was not confirmed. Beside two abstaining liars on `field` links, no epoch of 750 was late, but the slowest of one row rose from 3,528 to 4,191 ms.
+
 ## Not built
 
 | Option | Why not |
@@ -89,6 +98,6 @@ The first rule for a slow answer counted only the time since the latest copy. Th
 
 ## What is left
 
-- **A stuck reach's first epochs** cost 2.0 of its calm ones. Each witness on duty lets every liar spoil an attempt, and checks the shares of each. Calling the signers who are not among the last winners first would save most of those calls.
+- **A stuck reach's first epochs** cost 2.0 of its calm ones. Each witness on duty lets every liar spoil an attempt, and checks the shares of each.
 - **An honest reach's first epochs** cost 1.45. They have 27 echoes with their copies, 20 copies for the dead, the stations' changed health, and twice the turns.
 - **Slow honest stations earn strikes as liars do,** so a lying reach may need many attempts for some epochs after a slow spell. That is reasoned, and was not measured.

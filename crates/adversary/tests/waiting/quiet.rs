@@ -150,21 +150,3 @@ fn s2_witnesses_off_duty_make_few_attempts_while_stations_are_slow() {
     assert!(counts[..2].iter().all(|it| *it >= 7), "{counts:?}");
     assert!(counts[2..].iter().all(|it| (1..=4).contains(it)), "{counts:?}");
 }
-
-#[test]
-fn s2_an_honest_station_gives_few_shares_for_a_permit_that_liars_keep_unsigned() {
-    let mut world = World::new(Plan::of(30, 5));
-    world.form_gang(&Vec::from_iter(0..14), Strategy::Patient);
-    assert!(world.run_until_signing());
-    world.run_epochs(6);
-    [0, 1, 29].into_iter().for_each(|id| world.crash(id));
-    let shares = world.tap(|letter, message| match message {
-        Message::ToWitness(ToWitness::Signing(it)) if letter.from == 20 => it.share,
-        _ => None,
-    });
-    let epochs = world.run_epochs(3);
-    assert_eq!(world.level_mm(epochs.end - 1), None);
-    let shares = shares.take().len();
-    println!("{shares} shares");
-    assert!((2..=3 * 5).contains(&shares), "{shares} shares");
-}

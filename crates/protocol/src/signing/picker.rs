@@ -24,8 +24,6 @@ pub struct Picker {
     last_attempt_ms: u64,
     /// Set while enough are free, but it waits a little longer.
     start_by_ms: Option<u64>,
-    /// Two or more holders have offered no nonce.
-    pub lacks_signers: bool,
     /// It only backs others up, and so pauses after each attempt (S2).
     pub is_paced: bool,
     /// Signers have been slower than timely ones are, so further calls may only make them slower.
@@ -47,7 +45,6 @@ impl Picker {
             attempts: 0,
             last_attempt_ms: 0,
             start_by_ms: None,
-            lacks_signers: false,
             is_paced: false,
             has_been_slow: false,
             began_ms: 0,
@@ -118,22 +115,12 @@ impl Picker {
         (picked, candidates): (Seats, Seats),
         record_of: impl Fn(Seat) -> u8,
     ) -> Seats {
-        let stand_ins = self.stand_ins(picked);
         if self.attempts == 0 || now_ms >= self.doubts_until_ms {
-            return stand_ins;
+            return Seats::default();
         }
         let mut records = Vec::from_iter(candidates.iter().map(&record_of));
         let (_, &mut enough, _) = records.select_nth_unstable(self.needed - 1);
-        let is_suspect = |it: &Seat| record_of(*it).saturating_sub(enough) >= SUSPECT_MARGIN;
-        stand_ins.with(picked.iter().filter(is_suspect).collect())
-    }
-
-    /// Where signers are missing and two attempts have not done, only liars may be left to take their places.
-    /// The missing cannot spoil, which leaves time for the one probe that may be answered.
-    fn stand_ins(&self, picked: Seats) -> Seats {
-        let may_probe = self.lacks_signers && self.attempts > 1 && self.doubts_until_ms > 0;
-        let spares_any = !picked.within(self.proven).is_empty();
-        if may_probe && spares_any { picked.without(self.proven) } else { Seats::default() }
+        picked.iter().filter(|it| record_of(*it).saturating_sub(enough) >= SUSPECT_MARGIN).collect()
     }
 
     /// Notes that a probe has begun, and returns how many attempts came before it. The next need not wait.
