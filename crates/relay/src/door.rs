@@ -14,6 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::{Arc, LazyLock, Mutex};
+use std::time::Duration;
 
 use basin_api::client::ClientError;
 use basin_api::wire::{MAX_REPORT_EPOCHS_PER_ANSWER, ReportJson, ReportsJson};
@@ -22,6 +23,8 @@ use basin_protocol::roster::{KnownRoster, Rosters};
 use basin_reading::{
     Epoch, MAX_STATIONS, NodeKey, PreparedStation, ReportChecker, SignedReport, SignedVoucher,
 };
+
+use crate::reach::Reach;
 
 /// A stream's reports count only so near the present, which bounds the memory that they take.
 pub const LIVE_EPOCHS: u64 = 4;
@@ -39,6 +42,16 @@ pub enum Untaken {
     UnknownRoster,
     #[error("this server has yet to learn the reach's first epoch")]
     UnknownFounding,
+}
+
+impl Untaken {
+    /// Waits so long, and then for a source that has fallen silent.
+    pub async fn rest(&self, reach: &Reach, source: &str, rest: Duration) {
+        match self {
+            Self::Client(error) => reach.rest_from(source, error, rest).await,
+            _ => tokio::time::sleep(rest).await,
+        }
+    }
 }
 
 pub struct Door {

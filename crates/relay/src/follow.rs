@@ -20,7 +20,7 @@ use futures_util::{FutureExt, StreamExt};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::notices::change_or_beat;
+use crate::notices::{change_or_beat, next_beat};
 use crate::reach::{Fault, Lacks, Reach, lock};
 use crate::{bridge, key_proof, mend, report_gaps, reports, seek, voucher};
 
@@ -29,13 +29,13 @@ const OPEN_TIMEOUT: Duration = Duration::from_secs(4);
 const FIRST_RETRY: Duration = Duration::from_millis(125);
 const SLOWEST_RETRY: Duration = Duration::from_secs(1);
 const RETRY_AFTER_LIE: Duration = Duration::from_secs(5);
-/// Besides rosters, an honest stream carries one event a period, and a few more when it opens.
+/// Besides rosters, an honest stream carries each epoch twice at most, and a few more events when it opens.
 const SPARE_EVENTS: u64 = 16;
-const EVENTS_PER_PERIOD: u64 = 2;
+const EVENTS_PER_PERIOD: u64 = 3;
 /// An archive gives at least so many of its newest outcomes without reading the disk.
 const EPOCHS_IN_MEMORY: u64 = 16;
 /// Servers send every epoch within so long of its deadline.
-const EVENT_SLACK_MS: u64 = 1000;
+pub const EVENT_SLACK_MS: u64 = 1000;
 /// How long a greeting waits for the reports and the voucher that go with the newest reading.
 const EVIDENCE_WAIT: Duration = Duration::from_secs(1);
 
@@ -146,13 +146,24 @@ async fn follow(reach: &Arc<Reach>, source: &str) {
         }
         let ended = listen(reach, source, &mut retry).await;
         lock(&reach.heard).remove(source);
+        lock(&reach.streamed).remove(source);
         reach.parked.set(source, false);
         if let Err(fault) = ended {
-            rest_after(fault, reach, source, retry).await;
+            tokio::select! {
+                () = rest_after(fault, reach, source, retry) => {}
+                () = until_it_has_left(reach, source) => {}
+            }
             retry = SLOWEST_RETRY.min(retry * 2);
         }
     }
     lock(&reach.told).answering.remove(source);
+}
+
+/// A dead witness may never answer again.
+async fn until_it_has_left(reach: &Reach, source: &str) {
+    while reach.sources().contains(source) {
+        next_beat(SLOWEST_RETRY).await;
+    }
 }
 
 /// While a stalled disk holds up this work, the source is as good as lost.
@@ -175,7 +186,7 @@ pub async fn rest_after(fault: Fault, reach: &Arc<Reach>, source: &str, rest: Du
     if matches!(fault, Fault::OldFormat) && bridge::cross(reach, source).await {
         return;
     }
-    let reach = reach.archive.reach();
+    let (own, reach) = (reach, reach.archive.reach());
     match &fault {
         Fault::Client(ClientError::Malformed(_)) | Fault::Forged(_) | Fault::Flood => {
             tracing::warn!(%reach, source, %fault, "dropped a source");
@@ -186,10 +197,11 @@ pub async fn rest_after(fault: Fault, reach: &Arc<Reach>, source: &str, rest: Du
             sleep(SLOWEST_RETRY).await;
         }
         Fault::Unsaved | Fault::OldProof => sleep(SLOWEST_RETRY).await,
-        Fault::Client(_) | Fault::UnknownDatum => {
+        Fault::Client(error) => {
             tracing::debug!(%reach, source, %fault, "lost a source");
-            sleep(rest).await;
+            own.rest_from(source, error, rest).await;
         }
+        Fault::UnknownDatum => sleep(rest).await,
     }
 }
 
@@ -238,6 +250,7 @@ async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Resul
         let admitted = unheard_after(period, reach, source, admit(reach, &event)).await;
         admitted.is_err().then(has_shown_more);
         admitted?;
+        reach.note_streamed(source, &event);
         // It has asked for a long past, and opens the stream again for the news alone.
         if resume_after.is_some() && reach.is_clock_far_behind() {
             break;

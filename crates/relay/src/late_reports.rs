@@ -49,7 +49,7 @@ pub async fn follow(reach: &Arc<Reach>, witness: &str) {
             }
             Err(why) => {
                 tracing::debug!(reach = %reach.archive.reach(), witness, %why, "got no late reports");
-                sleep(period).await;
+                why.rest(reach, witness, period).await;
             }
         }
     }

@@ -43,6 +43,7 @@ mod report_gaps;
 mod report_retention;
 mod reports;
 mod seek;
+mod silent;
 pub mod spares;
 mod stages;
 mod sweep;

@@ -34,6 +34,7 @@ const EVENT_PAUSE: Duration = Duration::from_millis(10);
 pub async fn run(reach: Arc<Reach>, peer: String, report_epochs: u64) {
     let follow = async {
         while let Err(fault) = listen(&reach, &peer).await {
+            lock(&reach.streamed).remove(&peer);
             rest_after(fault, &reach, &peer, RETRY).await;
         }
     };
@@ -136,6 +137,7 @@ async fn listen(reach: &Arc<Reach>, peer: &str) -> Result<(), Fault> {
             }
             admitted => admitted?,
         }
+        reach.note_streamed(peer, &event);
         sleep(EVENT_PAUSE).await;
     }
 }

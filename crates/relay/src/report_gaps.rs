@@ -126,6 +126,8 @@ pub async fn fill(reach: &Arc<Reach>, source: &str, ages: Range<u64>, turns: Opt
     let mut doubted = stopped.map_or(0..0, |it| it..started.saturating_add(1));
     // By the last epoch of each file that could not be written.
     let mut put_off = BTreeMap::<Epoch, Range<Epoch>>::new();
+    // The source has been asked whether it has the files up to this epoch.
+    let mut listed_until = 0;
     loop {
         reach.parked.wait_for(source).await;
         let open = reach.archive.open_epoch();
@@ -145,6 +147,12 @@ pub async fn fill(reach: &Arc<Reach>, source: &str, ages: Range<u64>, turns: Opt
             (next, known) = (next.min(since), rosters.newest().clone());
         }
         next = next.min(end).max(first_epoch).max(open.saturating_sub(ages.end));
+        // A witness has saved all reports of this age, so an outage of hours is not asked for epoch by epoch.
+        let last_file = *ReportFiles::span_of(end).start();
+        if ages.start >= RECENT_REPORT_EPOCHS && (listed_until..last_file).contains(&next) {
+            next = first_in_a_file(reach, source, next..last_file).await;
+            listed_until = ReportFiles::span_of(next).end().saturating_add(1);
+        }
         let filling = fill_first_gaps(reach, source, next..end, doubted.clone());
         match reach.disk.in_turn(turns, filling).await {
             Ok(Some(after)) => next = after,
@@ -171,6 +179,16 @@ pub async fn fill(reach: &Arc<Reach>, source: &str, ages: Range<u64>, turns: Opt
             Err(why) => rest(reach, source, &why).await,
         }
     }
+}
+
+/// The first of these epochs that the source may have a file for, or else their end.
+async fn first_in_a_file(reach: &Reach, source: &str, epochs: Range<Epoch>) -> Epoch {
+    let path = reach.path("reports/held");
+    let Ok(listed) = reach.services.client.get_json::<Vec<Epoch>>(source, &path).await else {
+        return epochs.start;
+    };
+    let files = listed.into_iter().map(ReportFiles::span_of).filter(|it| *it.end() >= epochs.start);
+    files.map(|it| epochs.start.max(*it.start())).fold(epochs.end, Epoch::min)
 }
 
 /// Leaves the epochs that are still to do.
@@ -242,7 +260,7 @@ async fn copy_listed(
 
 async fn rest(reach: &Reach, source: &str, why: &Untaken) {
     tracing::debug!(reach = %reach.archive.reach(), source, %why, "got no reports");
-    sleep(RETRY).await;
+    why.rest(reach, source, RETRY).await;
 }
 
 /// Asks one question, if these epochs have a gap. Returns the epoch after those that it asked for.

@@ -10,7 +10,7 @@
 //!
 //! A *follower*, such as a relay, also gets what it needs to check the outcomes, and gets it first:
 //! each new amendment, the proof of the key, and with a missed outcome its proof. It is also
-//! sent a reading that comes after its epoch went as `unknown`, if that is the newest.
+//! sent an outcome that comes soon after its epoch went as `unknown`, and any reading that is the newest.
 //!
 //! A subscriber that asks for the stations' reports gets each as it comes, and so ahead of its reading.
 
@@ -45,6 +45,8 @@ pub const EVENT_STREAM: &str = "text/event-stream";
 const UNKNOWN_AFTER_MS: u64 = 750;
 /// The most events in one write, when a subscriber is behind.
 const BATCH_EPOCHS: u64 = 16;
+/// A follower asks for the outcomes of older ones.
+const AWAITED_EPOCHS: usize = 2;
 /// A subscriber to all reaches is dropped when it is so many epochs behind.
 const ALL_REACHES_LAG_EPOCHS: usize = 64;
 /// With many subscribers to all reaches, events are gathered so that they take only so many writes.
@@ -79,7 +81,7 @@ pub async fn of_reach(
     let known = options.rosters_after.map(|it| cursor.archive.chain_position(it, options.recovery));
     cursor.follower = known.map(|position| {
         let proofs = api.replays.of(("proofs".into(), true), Some(cursor.archive.reach()));
-        Follower { position, has_key: false, newest_signed, proofs }
+        Follower { position, has_key: false, newest_signed, unknown: VecDeque::new(), proofs }
     });
     let id = headers.get("last-event-id").filter(|id| !id.is_empty());
     let id = id.map(|id| parse_number("Last-Event-ID", id.to_str().unwrap_or_default()));
@@ -186,6 +188,8 @@ struct Follower {
     has_key: bool,
     /// Or what was the newest when it came.
     newest_signed: Option<Epoch>,
+    /// The last few epochs that went as `unknown`, and whose outcomes it still awaits.
+    unknown: VecDeque<Epoch>,
     /// Not the queue of the replays, behind which no live event may wait.
     proofs: Arc<Queue>,
 }
@@ -257,9 +261,9 @@ impl Cursor {
 
     /// `None` unless the next batch needs the proof of a missed epoch, which only the disk has.
     fn queue_for_proofs(&self) -> Option<Arc<Queue>> {
-        let (follower, mut batch) =
-            (self.follower.as_ref()?, self.next..self.next.saturating_add(BATCH_EPOCHS));
-        batch
+        let follower = self.follower.as_ref()?;
+        (self.next..self.next.saturating_add(BATCH_EPOCHS))
+            .chain(follower.unknown.iter().copied())
             .any(|it| self.archive.outcome(it) == Some(Outcome::Missed))
             .then(|| follower.proofs.clone())
     }
@@ -299,6 +303,7 @@ impl Cursor {
         if let (Some(keyed), true) = (&keyed, text.is_empty()) {
             self.write_key(keyed, &mut text);
             self.write_late_reading(&mut text);
+            self.write_late_outcomes(&mut text);
             self.write_outcomes(keyed, &mut text);
         }
         // Read after the outcomes and sent before them, so that no reading overtakes its reports.
@@ -362,8 +367,25 @@ impl Cursor {
             && follower.newest_signed < Some(latest.epoch)
         {
             follower.newest_signed = Some(latest.epoch);
+            follower.unknown.retain(|it| *it != latest.epoch);
             write_event(text, "event: late", &latest);
         }
+    }
+
+    /// A miss is settled only after its deadline. Without this, followers would keep asking for each one.
+    fn write_late_outcomes(&mut self, text: &mut Vec<u8>) {
+        let Some(follower) = self.follower.as_mut().filter(|_| !self.archive.lacks_rosters())
+        else {
+            return;
+        };
+        follower.unknown.retain(|&epoch| {
+            let Some(outcome) = self.archive.outcome(epoch) else { return true };
+            let proof = proof_of(&self.archive, epoch, Some(outcome));
+            let outcome = self.archive.json(epoch, Some(outcome));
+            let event = EventJson { outcome, proof, clock_ms: None, parked: false };
+            write_event(text, "event: late", &event);
+            false
+        });
     }
 
     fn write_outcomes(&mut self, keyed: &Keyed, text: &mut Vec<u8>) {
@@ -379,10 +401,13 @@ impl Cursor {
             if let (Some(follower), Some(Outcome::Signed { .. })) = (&mut self.follower, outcome) {
                 follower.newest_signed = follower.newest_signed.max(Some(epoch));
             }
-            let needs_proof = self.follower.is_some() && outcome == Some(Outcome::Missed);
-            let proof = needs_proof.then(|| self.archive.missed_proofs(epoch..=epoch).pop());
-            let (outcome, proof) =
-                (self.archive.json(epoch, outcome), proof.flatten().map(Encoded));
+            if let (Some(Follower { unknown, .. }), None) = (&mut self.follower, outcome) {
+                unknown.truncate(AWAITED_EPOCHS - 1);
+                unknown.push_front(epoch);
+            }
+            let proof =
+                self.follower.as_ref().and_then(|_| proof_of(&self.archive, epoch, outcome));
+            let outcome = self.archive.json(epoch, outcome);
             let clock_ms = self.follower.is_some().then(now_ms);
             let is_parked = |it: &Warning| matches!(it, Warning::Parked(_));
             let parked =
@@ -393,6 +418,12 @@ impl Cursor {
             self.next = epoch + 1;
         }
     }
+}
+
+/// A reading needs none.
+fn proof_of(archive: &Archive, epoch: Epoch, outcome: Option<Outcome>) -> Option<Encoded> {
+    outcome.filter(|it| *it == Outcome::Missed)?;
+    archive.missed_proofs(epoch..=epoch).pop().map(Encoded)
 }
 
 fn write_event(text: &mut Vec<u8>, first_line: &str, data: &impl Serialize) {

@@ -1,18 +1,21 @@
 //! A relay asks nothing that it has no reason to, since each question is asked for a thousand reaches.
 
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
 use axum::extract::Request;
-use axum::middleware::map_request;
+use axum::http::StatusCode;
+use axum::middleware::{Next, from_fn};
+use axum::response::{IntoResponse, Response};
 use basin_api::client::Client;
 use basin_archive::lock;
 use basin_node::CharterFile;
 use basin_protocol::roster::Rosters;
-use basin_reading::{Member, Page, Roster, Schedule};
+use basin_reading::{Member, Outcome, Page, Roster, Schedule};
 use basin_server::Limits;
 use tokio::time::sleep;
 
@@ -27,12 +30,22 @@ struct Asked(Arc<Mutex<Vec<String>>>);
 
 impl Asked {
     fn watch(&self, node: &mut Node) {
+        self.intercept(node, |_| None);
+    }
+
+    /// Where `instead` gives an answer for a path, the node's own is not asked for.
+    fn intercept(
+        &self,
+        node: &mut Node,
+        instead: impl Fn(&str) -> Option<Response> + Clone + Send + Sync + 'static,
+    ) {
         let asked = self.clone();
-        let note = move |request: Request| {
+        let note = move |request: Request, next: Next| {
             lock(&asked.0).push(request.uri().to_string());
-            std::future::ready(request)
+            let answer = instead(request.uri().path());
+            async { if let Some(answer) = answer { answer } else { next.run(request).await } }
         };
-        node.serve_with(Limits::node(1), |server| server.wrap(|it| it.layer(map_request(note))));
+        node.serve_with(Limits::node(1), |server| server.wrap(|it| it.layer(from_fn(note))));
     }
 
     fn times(&self, end: &str) -> usize {
@@ -156,4 +169,59 @@ async fn a_client_keeps_to_its_limit_at_a_silent_server_and_still_asks_the_other
     eventually("the first have arrived", async || arrived.load(Relaxed) >= 3).await;
     let answer = client.get(&rig.witnesses[1].member.http, "/v1/reaches").await.unwrap();
     assert_eq!((answer.status, arrived.load(Relaxed)), (200, 3));
+}
+
+#[tokio::test]
+async fn no_reach_asks_a_dead_witness_again_until_it_answers() {
+    let (mut rig, asked) = (Rig::of(Group::unhurried(), 4, 5), Asked::default());
+    let is_dead = Arc::new(AtomicBool::new(true));
+    let breaks_off = Arc::clone(&is_dead);
+    rig.start(0..2);
+    asked.intercept(&mut rig.witnesses[0], move |_| {
+        let broken = futures_util::stream::iter([Err::<String, _>("dead")]);
+        breaks_off.load(Relaxed).then(|| Body::from_stream(broken).into_response())
+    });
+    let relay = rig.relay();
+    eventually("it has asked", async || asked.times("/epochs") > 0).await;
+    sleep(Duration::from_millis(1500)).await;
+    assert_eq!(["/stream", "/epochs"].map(|it| asked.times(it)), [1, 1]);
+
+    let reading = rig.group.reading(rig.first_epoch);
+    rig.witnesses[0].record(&[reading, rig.group.reading(rig.first_epoch + 1)]);
+    is_dead.store(false, Relaxed);
+    relay.until_holding(reading).await;
+    eventually("it listens again", async || asked.times("/stream") > 1).await;
+}
+
+#[tokio::test]
+async fn a_miss_that_is_settled_after_its_deadline_comes_unasked() {
+    let (mut rig, asked) = (Rig::of(Group::unhurried(), 1, 5), Asked::default());
+    rig.start(0..1);
+    asked.intercept(&mut rig.witnesses[0], |path| {
+        path.ends_with("/missed").then(|| StatusCode::SERVICE_UNAVAILABLE.into_response())
+    });
+    let (relay, epoch) = (rig.relay(), rig.first_epoch);
+    eventually("it listens", async || relay.metric("basin_relay_witnesses_heard") == 1).await;
+    let before = asked.times("/missed");
+    sleep(Duration::from_millis(1500)).await;
+    // One may have been under way.
+    assert!(asked.times("/missed") <= before + 1, "it keeps asking");
+
+    rig.witnesses[0].miss(epoch..=epoch, rig.proof_of_missed(epoch..=epoch));
+    relay.until_holding((epoch, Outcome::Missed)).await;
+}
+
+#[tokio::test]
+async fn it_asks_for_no_reports_of_the_hours_that_a_witness_has_no_file_for() {
+    let (mut rig, asked) = (Rig::of(Group::unhurried(), 12_000, 5), Asked::default());
+    rig.start(0..1);
+    let (witness, epoch) = (rig.witnesses[0].archive.clone(), rig.first_epoch + 9000);
+    witness.keep_spare_reports(30_000);
+    witness.publish_voucher(rig.group.vouch_for(rig.rosters.charter()));
+    witness.publish_reports(epoch, &reports(&rig, epoch, 1..=2, 1000));
+    witness.sync_reports().unwrap();
+    asked.watch(&mut rig.witnesses[0]);
+    let relay = rig.relay();
+    until_holding(&relay, epoch, 2).await;
+    assert!(asked.times("/reports") < 100, "{} questions", asked.times("/reports"));
 }
