@@ -14,4 +14,5 @@
 
 The first way becomes sound once actions and the archive hold misses as runs. That is a change of the data format.
 
-**Test.** None. A blackout of two months in the simulator had not ended after 100 s, and was left out.
+**Test.** `known_issue_the_first_reading_waits_no_longer_after_a_long_blackout_than_after_a_short_one` is expected to fail.
+A blackout of two months took over 100 s to simulate, so the test has a longer Δ and an outage of ten days.
