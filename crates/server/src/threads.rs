@@ -5,9 +5,11 @@
 //! when its epochs are late. So those threads get only an eighth as much of a busy core as the others (L1).
 
 use std::io;
-use std::sync::Arc;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use basin_archive::lock;
 use rustix::process::{getpriority_process, setpriority_process};
 use tokio::runtime::{Builder, Handle, Runtime};
 
@@ -20,6 +22,19 @@ const MOST_SPARE_THREADS: usize = 64;
 
 /// Linux gives a thread that is so much nicer an eighth of another's time.
 const BULK_NICENESS: i32 = 9;
+
+/// The threads that have that niceness, as their directories in `/proc`.
+static GIVING_WAY: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
+
+/// What this process's living threads of that niceness have run, as far as the system tells.
+pub fn time_that_gives_way() -> Duration {
+    let ran = |thread: &PathBuf| {
+        let text = std::fs::read_to_string(thread.join("schedstat")).ok()?;
+        text.split(' ').next()?.parse().ok().map(Duration::from_nanos)
+    };
+    let threads = lock(&GIVING_WAY).clone();
+    threads.iter().filter_map(ran).sum()
+}
 
 /// They stop once the last clone is dropped.
 #[derive(Clone)]
@@ -48,7 +63,11 @@ impl Threads {
             if gives_way {
                 let niceness = getpriority_process(None)? + BULK_NICENESS;
                 // On Linux this sets the calling thread's alone. One that is refused can still do its work.
-                builder.on_thread_start(move || _ = setpriority_process(None, niceness));
+                builder.on_thread_start(move || {
+                    let own = std::fs::canonicalize("/proc/thread-self");
+                    lock(&GIVING_WAY).extend(own.ok());
+                    setpriority_process(None, niceness).ok();
+                });
             }
             let runtime = start_runtime(builder.max_blocking_threads(pool + spare))?;
             let handle = runtime.handle().clone();
@@ -114,5 +133,18 @@ mod tests {
                 assert_eq!(kind.spawn_blocking(niceness).await.unwrap(), expected);
             }
         }
+    }
+
+    #[tokio::test]
+    async fn l1_the_time_of_a_witnesss_bulk_answers_is_told_apart() {
+        let threads = Threads::start(1, Limits::LOCAL, true).unwrap();
+        let work = || {
+            while rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).tv_nsec
+                < 30_000_000
+            {}
+        };
+        threads.bulk.spawn_blocking(work).await.unwrap();
+        // The kernel adds to it at each tick.
+        assert!(time_that_gives_way() >= Duration::from_millis(15));
     }
 }
