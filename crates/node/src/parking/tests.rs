@@ -113,8 +113,14 @@ fn l3_no_reach_starves_however_deep_the_overload() {
 fn l3_a_reach_that_cannot_sign_keeps_no_place_from_one_that_can() {
     let claim = |number: u16| if number.is_multiple_of(2) { Claim::Stuck } else { Claim::None };
     let mut reaches = Vec::from_iter((1..=200).map(|it| (claim(it), ReachId(it))));
-    let always = assign(115.0, &mut reaches).always;
+    let always = assign(106.0, &mut reaches).always;
     assert!(always >= 100 && reaches[..100].iter().all(|it| it.0 == Claim::None));
+    for places in [100, 99, 80, 20] {
+        let mut seats = |of: usize| assign(places.into(), &mut reaches[..of]).always;
+        assert!(seats(200) >= seats(100), "{places}");
+        let epochs = (0..2816).map(|it| served(places.into(), reaches.clone(), it).len());
+        assert!(epochs.sum::<usize>() as f64 <= 1.06 * 2816.0 * f64::from(places), "{places}");
+    }
 }
 
 /// The longest run of epochs in which some reach is not served.
