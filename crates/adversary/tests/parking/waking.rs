@@ -168,6 +168,26 @@ fn l2_a_witnesss_early_late_or_false_notices_cost_no_epoch() {
     }
 }
 
+/// The second crest has lasted since the parking began, so that all entries are alike.
+#[test]
+fn l2_a_parked_station_keeps_its_crest_and_sends_it_in_its_turn() {
+    for (level_mm, lasts) in [(1200, false), (1300, true)] {
+        let (mut world, witnesses) = calm_world();
+        park(&mut world, &witnesses);
+        let crest = world.epoch() + if lasts { 0 } else { 9 };
+        world.set_gauge(0, move |it| Some(if it == crest || lasts { level_mm } else { 1000 }));
+        let late = world.tap(|_, message| match message {
+            Message::LateReports(late) => Some(late.reports),
+            _ => None,
+        });
+        world.run_epochs(18);
+        wake(&mut world, &witnesses);
+        world.run_epochs(2);
+        let sent = Vec::from_iter(late.take().concat().iter().map(|(at, it)| (*at, it.level_mm)));
+        assert!(sent.contains(&(crest, level_mm)), "{level_mm} at {crest}: {sent:?}");
+    }
+}
+
 #[test]
 fn a9_a_reach_that_has_only_turns_delivers_every_crest_in_few_of_them() {
     let (mut world, witnesses) = calm_world();

@@ -125,8 +125,8 @@ impl Node {
         let view = turn.view(&self.known);
         let is_first = self.parking.followed_up.insert(from, view.epoch()) != Some(view.epoch());
         if let Some(station) = &self.station {
-            let is_overdue = station.record_is_overdue(view);
-            if (!self.on_unasked_time(turn, from, clock_ms) || is_overdue) && is_first {
+            let is_urgent = station.record_is_urgent(view);
+            if (!self.on_unasked_time(turn, from, clock_ms) || is_urgent) && is_first {
                 turn.send(vec![from], &Message::IsIt(self.now_ms));
             }
         }

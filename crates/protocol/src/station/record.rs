@@ -31,6 +31,8 @@ const RESEND_EPOCHS: u64 = 6;
 const TURN_EPOCHS: u64 = 6;
 /// An entry waits so long at most for the turns to end. By then the record may nearly fill a message.
 const PATIENCE_MS: u64 = 5 * 60_000;
+/// An entry so far above another may be a crest that no turn's reading shows.
+const CREST_MM: u32 = 150;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -70,6 +72,8 @@ pub struct Record {
     /// The minute of the newest entry that the witnesses have saved, and its highest such level. Without this,
     /// a station in touch with a reach that cannot sign would send each epoch's level as a minute's first.
     delivered: Option<(u64, i32)>,
+    /// By the station's own gauge (L3).
+    pub is_in_flood: bool,
 }
 
 impl Record {
@@ -86,14 +90,26 @@ impl Record {
     }
 
     /// Each message costs an overloaded witness a question, a write and an answer. So in a turn that began with
-    /// this epoch, the record goes only if it is overdue.
+    /// this epoch, the record goes only if it is urgent.
     pub fn waits(&self, view: View, turn_from: Epoch) -> bool {
-        turn_from > 0 && view.epoch() < turn_from + TURN_EPOCHS && !self.is_overdue(view)
+        turn_from > 0 && view.epoch() < turn_from + TURN_EPOCHS && !self.is_urgent(view)
     }
 
-    pub fn is_overdue(&self, view: View) -> bool {
+    /// Only a calm river's entries may wait, and not for long.
+    pub fn is_urgent(&self, view: View) -> bool {
         let due_ms = |epoch| view.known.rosters.schedule().tick_ms(epoch) + PATIENCE_MS;
-        self.oldest().is_some_and(|it| due_ms(it) <= view.now.unix_ms)
+        let is_urgent =
+            |it| self.is_in_flood || due_ms(it) <= view.now.unix_ms || self.has_a_crest();
+        self.oldest().is_some_and(is_urgent)
+    }
+
+    fn has_a_crest(&self) -> bool {
+        let stages = self.hours.values().flatten().chain(&self.pending).map(|it| it.stage_mm);
+        stages
+            .clone()
+            .max()
+            .zip(stages.min())
+            .is_some_and(|(high, low)| high.abs_diff(low) >= CREST_MM)
     }
 
     pub fn oldest(&self) -> Option<Epoch> {
