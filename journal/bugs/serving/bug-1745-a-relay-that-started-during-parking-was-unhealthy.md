@@ -10,4 +10,4 @@
 
 **What is left.** A witness still waits for the turns. Its peers answer no greeting in a parked reach, so it cannot tell whether its disk is old, and operators go by its `/healthz` before they empty the next witness.
 
-**Test.** `a_relay_that_starts_while_a_reach_is_parked_is_healthy_before_the_next_turn`.
+**Test.** `a_relay_that_starts_while_a_reach_is_parked_is_healthy_before_the_next_turn`. The witness's is `known_issue_a_witness_that_restarts_in_a_parked_reach_catches_up_before_the_turn`.
