@@ -8,47 +8,95 @@ use super::budget::{Budget, FILL, Load};
 /// A disk that makes most epochs late is presumed to carry this part of the served reaches.
 const CARRIED: f64 = 0.95;
 /// A full disk is presumed to have room for so many times the served reaches, and less if its commits are slow.
-const GROWTH: f64 = 1.25;
+const GROWTH: f64 = 1.08;
 const CREEP: f64 = 1.003;
 /// A disk that parking has not relieved is let be for so many reviews.
 const RESPITE: u32 = 120 * REVIEWS_IN_A_PERIOD;
+/// Commits that are too slow for any epoch are borne for so many reviews.
+const HASTE: u32 = 2 * REVIEWS_IN_A_PERIOD;
+/// A trial has succeeded after so many reviews, in which every reach has woken and reported.
+const TRIAL: u32 = 4 * REVIEWS_IN_A_PERIOD;
+/// The next trial takes so many reviews of keeping up, for each one that has failed.
+const BETWEEN_TRIALS: u32 = 24 * REVIEWS_IN_A_PERIOD;
 
 #[derive(Default)]
 pub struct Disk {
     budget: Budget,
     respite: u32,
-    /// Since the parking began. A stall looks like a full disk, so only a relapse makes the witness careful.
-    has_recovered: bool,
-    has_relapsed: bool,
+    /// In a row: the reviews in which it has kept up, and those in which the commits alone made most epochs late.
+    timely_reviews: u32,
+    hopeless_reviews: u32,
+    /// A stall looks like a full disk while it lasts. So a witness that keeps up again tries all reaches, for so
+    /// many more reviews. The budget stands still meanwhile.
+    trial: u32,
+    failed_trials: u32,
+    /// For so many more reviews, the reaches report on the epochs of a failed trial.
+    stale: u32,
+    /// The served reaches when its commits were last slow and harmless. Quick ones at clearly more call for a trial.
+    slow_at: Option<usize>,
 }
 
 impl Disk {
     pub fn places(&self) -> Option<f64> {
-        self.budget.places()
+        self.budget.places().filter(|_| self.trial == 0)
     }
 
-    /// So many of the served reaches have had a `slow` commit, and so many of those were `late`. One reach's liars or files can do that to it,
+    /// So many of the served reaches have had a `slow` commit, and so many of those were `late`. Of those, the
+    /// `hopeless` ones' commits were slow enough to be the only cause. One reach's liars or files can do that to it,
     /// so it takes most of them to begin a parking.
-    pub fn review(&mut self, [served, slow, late]: [usize; 3], reaches: usize, first: usize) {
+    pub fn review(&mut self, counts: [usize; 4], reaches: usize, first: usize) {
+        let [served, slow, late, hopeless] = counts;
         self.respite = self.respite.saturating_sub(1);
         let parts = if self.places().is_some() { 10 } else { 2 };
         let is_behind = parts * late > served && self.respite == 0;
-        self.has_recovered |= !is_behind && self.places().is_some();
-        self.has_recovered &= self.budget.has_a_wall();
-        self.has_relapsed = self.has_recovered && (self.has_relapsed || is_behind);
-        let growth = if 2 * slow > served { CREEP } else { GROWTH };
+        self.stale = self.stale.saturating_sub(1);
+        if self.trial > 0 || self.stale > 0 {
+            return self.go_on_with_the_trial(is_behind);
+        }
+        self.timely_reviews = if is_behind { 0 } else { self.timely_reviews.saturating_add(1) };
+        let is_hopeless = is_behind && 2 * hopeless > served && self.places().is_none();
+        self.hopeless_reviews = if is_hopeless { self.hopeless_reviews + 1 } else { 0 };
+        if self.hopeless_reviews >= HASTE {
+            self.budget.lose_patience();
+        }
+        let is_slow = 2 * slow > served;
+        if is_slow && self.timely_reviews > 2 * REVIEWS_IN_A_PERIOD {
+            self.slow_at = Some(served);
+        }
+        let has_quickened = self.slow_at.take_if(|it| !is_slow && 10 * served > 11 * *it).is_some();
+        let growth = if is_slow { CREEP } else { GROWTH };
+        // Growth by less than a whole reach would never add up.
+        let served = served as f64 + self.places().filter(|_| !is_behind).map_or(0.0, f64::fract);
         let load = Load {
             is_behind,
-            used: served as f64 * if is_behind { CARRIED } else { 1.0 },
-            busy: if self.has_relapsed { FILL / growth } else { 0.0 },
+            used: served * if is_behind { CARRIED } else { 1.0 },
+            busy: FILL / growth,
             allowed: 2.0 * reaches as f64,
-            served: served as f64,
-            kept_up: (served - late) as f64,
+            served,
+            kept_up: served - late as f64,
         };
         self.budget.review(load, reaches, first);
+        let is_due = self.timely_reviews > RESPITE.min(self.failed_trials * BETWEEN_TRIALS);
+        match self.places() {
+            Some(_) if is_due || has_quickened => self.trial = TRIAL,
+            None if is_due => (self.failed_trials, self.slow_at) = (0, None),
+            _ => {}
+        }
         // A disk that is slow at any load still signs every epoch late, which is better than none.
         if self.budget.has_cut_in_vain() {
             *self = Self { respite: RESPITE, ..Self::default() };
+        }
+    }
+
+    fn go_on_with_the_trial(&mut self, is_behind: bool) {
+        match self.trial {
+            0 => {}
+            _ if is_behind => {
+                (self.trial, self.timely_reviews, self.stale) = (0, 0, 2 * REVIEWS_IN_A_PERIOD);
+                self.failed_trials += 1;
+            }
+            1 => *self = Self::default(),
+            _ => self.trial -= 1,
         }
     }
 }
@@ -66,7 +114,9 @@ mod tests {
             let before = std::mem::replace(&mut last, served);
             let (slow, late) =
                 (served * f64::from(late(before / 0.9) > 0.0), served * late(before));
-            (0..4).for_each(|_| disk.review([served, slow, late].map(|it| it as usize), 1000, 0));
+            (0..4).for_each(|_| {
+                disk.review([served, slow, late, 0.0].map(|it| it as usize), 1000, 0)
+            });
             (served, late)
         };
         (0..periods).map(period).collect()
@@ -112,14 +162,48 @@ mod tests {
         }
     }
 
+    /// For so many periods, these parts of the served reaches of 100 are slow, late and hopeless.
+    fn find(disk: &mut Disk, periods: usize, [slow, late, hopeless]: [usize; 3]) {
+        for _ in 0..4 * periods {
+            let served = disk.places().map_or(100, |it| it as usize);
+            disk.review([1, slow, late, hopeless].map(|it| it * served), 100, 0);
+        }
+    }
+
     #[test]
-    fn l3_every_reach_is_served_soon_after_a_stall_of_the_disk() {
+    fn l3_every_reach_is_served_once_a_stall_has_ended_though_a_harmless_delay_stays() {
+        for (slow, hopeless) in [(0, 0), (1, 0), (0, 1), (1, 1)] {
+            let mut disk = Disk::default();
+            for _ in 0..2 {
+                find(&mut disk, 5, [1, 1, hopeless]);
+                assert!(disk.places().is_some());
+                for _ in 0..10 {
+                    find(&mut disk, 1, [slow, 0, 0]);
+                    assert_eq!(disk.places(), None);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn l3_no_two_stalls_leave_a_witness_parked_for_long() {
+        for (slow, between) in (0..2).flat_map(|slow| (1..12).map(move |it| (slow, it))) {
+            let mut disk = Disk::default();
+            for calm in [between, 27] {
+                find(&mut disk, 7, [1, 1, 1]);
+                find(&mut disk, calm, [slow, 0, 0]);
+            }
+            assert_eq!(disk.places(), None, "{slow}, {between}");
+        }
+    }
+
+    #[test]
+    fn l3_commits_that_no_epoch_could_bear_are_parked_for_after_two_periods() {
         let mut disk = Disk::default();
-        for _ in 0..2 {
-            run_a_disk(&mut disk, 7, |_| 1.0);
-            assert!(disk.places().is_some());
-            run_a_disk(&mut disk, 7, |_| 0.0);
-            assert!(run_a_disk(&mut disk, 30, |_| 0.0).iter().all(|(served, _)| *served == 1000.0));
+        find(&mut disk, 10, [0, 0, 0]);
+        for is_parked in [false, true] {
+            find(&mut disk, 1, [1, 1, 1]);
+            assert_eq!(disk.places().is_some(), is_parked);
         }
     }
 }

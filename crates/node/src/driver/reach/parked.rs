@@ -46,6 +46,9 @@ impl Reach {
         let is_disk_slow = self.seat.is_some()
             && self.commits.last_took().is_some_and(|it| slow.contains(&it))
             && !self.hears_too_few_stations();
+        self.seat
+            .iter_mut()
+            .for_each(|it| it.last_commit = self.commits.last_took().unwrap_or_default());
         if let Some(seat) = self.seat.as_mut().filter(|_| self.archive.earliest_epoch().is_some()) {
             seat.report(self.machine.outlook(), is_disk_slow, self.delta);
         }

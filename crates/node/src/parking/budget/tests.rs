@@ -2,14 +2,15 @@
 
 use std::collections::VecDeque;
 
-use super::{Budget, Load, WAKING};
+use super::{Load, WAKING};
+use crate::parking::cpu::Cpu;
 
 const REACHES: f64 = 834.0;
 const CORES: f64 = 8.0;
 
 /// A witness of eight threads, a quarter of a period at a time. Work is counted in cores for that long.
 struct Witness {
-    budget: Budget,
+    cpu: Cpu,
     /// The cores that a served reach takes.
     cost: f64,
     /// Under a quota, threads run at full speed until it is used up. Otherwise each is slow.
@@ -23,13 +24,14 @@ struct Witness {
     /// The places of the last period. Each reach wakes at its own moment of a period.
     places: VecDeque<f64>,
     backlog: f64,
+    unreached: usize,
 }
 
 impl Witness {
     /// It takes half of its cores.
     fn new(has_a_quota: bool) -> Self {
         Self {
-            budget: Budget::default(),
+            cpu: Cpu::default(),
             cost: CORES / 2.0 / REACHES,
             has_a_quota,
             shows_its_quota: has_a_quota,
@@ -38,6 +40,7 @@ impl Witness {
             served: REACHES,
             places: [REACHES; 4].into(),
             backlog: 0.0,
+            unreached: 0,
         }
     }
 
@@ -48,7 +51,7 @@ impl Witness {
     }
 
     fn step(&mut self, supply: f64) -> f64 {
-        let wanted = self.budget.places().unwrap_or(REACHES);
+        let wanted = self.cpu.places().unwrap_or(REACHES);
         self.places.pop_front();
         self.places.push_back(wanted);
         self.places.iter_mut().for_each(|it| *it = it.min(wanted));
@@ -69,7 +72,10 @@ impl Witness {
         let allowed = if self.shows_its_quota { supply } else { CORES };
         let busy = used / if self.has_a_quota && self.backlog == 0.0 { CORES } else { supply };
         let load = Load { is_behind, used, allowed, busy, served, kept_up };
-        self.budget.review(load, REACHES as usize, self.first);
+        // The last reaches get no thread while those before them take the whole supply.
+        let unreached = if is_behind { (served - supply / cost).max(0.0) as usize } else { 0 };
+        let starved = unreached.min(std::mem::replace(&mut self.unreached, unreached));
+        self.cpu.review(load, starved, REACHES as usize, self.first);
         kept_up
     }
 
@@ -83,8 +89,24 @@ impl Witness {
     fn bears(&mut self, supply: f64, periods: usize) -> bool {
         (0..4 * periods).all(|_| {
             self.step(supply);
-            self.budget.places().is_none()
+            self.cpu.places().is_none()
         })
+    }
+
+    /// The same, unless the supply leaves some reaches without any thread. It may then park those, and a few more,
+    /// and must serve them again within a period of getting the supply `after`. The spike costs so many `times` more.
+    fn bears_a_spike(&mut self, (supply, periods): (f64, usize), times: f64, after: f64) -> bool {
+        let fitting = supply / (self.cost * times);
+        let least = if fitting > 0.97 * REACHES { REACHES } else { 0.88 * fitting };
+        let keeps = |witness: &mut Self, supply| {
+            witness.step(supply);
+            witness.cpu.budget.places().is_none()
+                && witness.cpu.places().unwrap_or(REACHES) >= least
+        };
+        self.cost *= times;
+        let has_borne_it = (0..4 * periods).all(|_| keeps(self, supply));
+        self.cost /= times;
+        has_borne_it && (0..4).all(|_| keeps(self, after)) && self.cpu.places().is_none()
     }
 }
 
@@ -102,8 +124,9 @@ fn l3_four_fifths_of_the_cpu_go_to_timely_epochs_and_all_are_served_once_the_cor
         let part = mean(&kept_up[12..]) * times / REACHES;
         assert!(part > 0.8, "{times}, {has_a_quota}: {kept_up:.0?}");
         assert!(witness.served < 1.1 * REACHES / times);
-        witness.run(CORES, 7);
-        assert_eq!(witness.budget.places(), None, "{times}, {has_a_quota}");
+        // Idle threads prove nothing on a shared core, so there it must probe first.
+        witness.run(CORES, if has_a_quota { 2 } else { 5 });
+        assert_eq!(witness.cpu.places(), None, "{times}, {has_a_quota}");
     }
 }
 
@@ -114,7 +137,7 @@ fn l3_a_quota_that_the_system_does_not_show_misleads_a_witness_only_once() {
         let kept_up = witness.run(4.0 / times, 60);
         assert!(mean(&kept_up[12..]) > 0.8 * REACHES / times, "{times}: {kept_up:.0?}");
         witness.run(CORES, 16);
-        assert_eq!(witness.budget.places(), None, "{times}");
+        assert_eq!(witness.cpu.places(), None, "{times}");
     }
 }
 
@@ -146,7 +169,13 @@ fn l3_the_end_of_an_overload_is_seen_though_it_has_followed_straight_on_another(
     for _ in 0..3 {
         witness.run(0.4, 20);
         witness.run(CORES, 7);
-        assert_eq!(witness.budget.places(), None);
+        assert_eq!(witness.cpu.places(), None);
+    }
+    let mut witness = Witness::in_calm(true);
+    for _ in 0..3 {
+        witness.run(0.4, 20);
+        witness.run(CORES, 2);
+        assert_eq!(witness.cpu.places(), None);
     }
 }
 
@@ -158,8 +187,8 @@ fn l3_the_places_follow_what_an_epoch_costs() {
     assert!(mean(&kept_up[4..]) > 0.8 * 0.4 * REACHES, "{kept_up:.0?}");
     assert!(witness.served < 0.42 * REACHES);
     witness.cost /= 5.0;
-    witness.run(CORES, 7);
-    assert_eq!(witness.budget.places(), None);
+    witness.run(CORES, 3);
+    assert_eq!(witness.cpu.places(), None);
 }
 
 /// A blackout makes reaches cheap, and a partition makes them dear.
@@ -189,10 +218,9 @@ fn l3_a_spike_of_three_epochs_is_worked_off_though_the_host_takes_up_to_half_of_
         let mut witness = Witness { cost: busy * CORES / REACHES, ..Witness::new(false) };
         witness.run(CORES, 10);
         for _ in 0..3 {
-            witness.cost *= 1.7;
-            assert!(witness.bears((1.0 - taken) * CORES, 3), "{busy} and {taken}");
-            witness.cost /= 1.7;
-            assert!(witness.bears(0.9 * CORES, 6), "{busy} and {taken}, afterwards");
+            let spike = ((1.0 - taken) * CORES, 3);
+            assert!(witness.bears_a_spike(spike, 1.7, 0.9 * CORES), "{busy} and {taken}");
+            assert!(witness.bears(0.9 * CORES, 5), "{busy} and {taken}, afterwards");
         }
     }
 }
@@ -212,9 +240,9 @@ fn l3_a_deep_overload_is_parked_before_the_stations_hang_up_though_the_start_was
         witness.cost *= times;
         witness.run(CORES, periods);
     }
-    assert!(witness.bears(3.6, 2) && witness.bears(CORES, 2));
+    assert!(witness.bears_a_spike((3.6, 2), 1.0, CORES) && witness.bears(CORES, 1));
     (0..3).for_each(|_| _ = witness.step(2.0));
-    let places = witness.budget.places().unwrap();
+    let places = witness.cpu.places().unwrap();
     assert!((0.25..0.35).contains(&(places / REACHES)), "{places}");
 }
 
@@ -231,4 +259,29 @@ fn l3_no_cut_takes_the_place_of_a_flood_that_fits() {
         witness.step(2.0);
         assert!(witness.served >= 330.0, "{}", witness.served);
     }
+}
+
+#[test]
+fn l3_a_backlog_that_lasts_is_parked_before_the_stations_hang_up_and_one_that_shrinks_is_not() {
+    for (waiting, parks) in
+        [([40, 60, 150], true), ([150, 160, 150], true), ([150, 200, 120], false)]
+    {
+        let mut cpu = Witness::in_calm(false).cpu;
+        let starved = [0, 0, waiting.into_iter().min().unwrap()];
+        for (waiting, starved) in waiting.into_iter().zip(starved) {
+            assert_eq!(cpu.places(), None);
+            let (served, kept_up) = (1000.0, 1000.0 - waiting as f64);
+            let load =
+                Load { is_behind: true, used: CORES, allowed: CORES, busy: 1.0, served, kept_up };
+            cpu.review(load, starved, 1000, 0);
+        }
+        assert_eq!(cpu.places().is_some_and(|it| (700.0..850.0).contains(&it)), parks);
+        assert_eq!(cpu.places().is_some(), parks);
+    }
+}
+
+#[test]
+fn l3_the_places_that_fit_come_back_after_a_backlog() {
+    let kept_up = Witness::in_calm(false).run(2.0, 30);
+    assert!(kept_up[10..].iter().all(|it| *it > 0.4 * REACHES), "{kept_up:.0?}");
 }
