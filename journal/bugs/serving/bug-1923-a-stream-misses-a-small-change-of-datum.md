@@ -1,0 +1,11 @@
+# Bug 1923: a Python stream gives a reading on the old datum, though it has an honest source (open)
+
+**Found by** an independent test of the fix of bug 1852.
+
+**How it shows.** A change of datum moves the level by 3 m. The faster of two sources leaves the datum out of its events. The stream gives the first new reading on the old datum. The later ones are right. With a change of 250 m, all are.
+
+**Cause.** `ProvedDatums.name` asks nobody while the epochs follow each other, the level moves by 10 m at most, and the copies at hand agree with the old voucher. The honest copy comes after the reading was given. The client's README says that `stream` proves the datum by the witnesses' word, and bug 1852 leaves open only a client with no honest source.
+
+**A fix to try.** Renew the voucher after a far smaller step, such as the tolerance, or for every reading. One round trip took about 10 ms on one machine.
+
+**Test.** `test_known_issue_a_stream_proves_a_small_change_of_datum`.
