@@ -15,4 +15,4 @@
 The first way becomes sound once actions and the archive hold misses as runs. That is a change of the data format.
 
 **Test.** `known_issue_the_first_reading_waits_no_longer_after_a_long_blackout_than_after_a_short_one` is expected to fail.
-A blackout of two months took over 100 s to simulate, so the test has a longer Δ and an outage of ten days.
+A blackout of two months took over 100 s to simulate, so the test has a longer Δ and an outage of eight days.
