@@ -47,6 +47,38 @@ impl Retries {
     }
 }
 
+/// L5: what a witness asks of both ends of a connection. A sender cannot tell a full link from a radio's stall,
+/// against which it retries quickly, so the witness says it in each datagram.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Restraint {
+    #[default]
+    None,
+    /// The witness's link is full.
+    Full,
+    /// And it has parked the reach, so nothing is in a hurry.
+    FullAndParked,
+}
+
+impl Restraint {
+    pub fn applies(self) -> bool {
+        self != Self::None
+    }
+
+    /// The least wait for an acknowledgement, after so many probes have had none.
+    pub fn least_wait(self, period: Duration, probes: u32) -> Duration {
+        match self {
+            Self::FullAndParked => period.min(LONGEST_PERIOD),
+            Self::Full if probes > 0 => period.min(LONGEST_PERIOD) / Retries::PER_PERIOD,
+            Self::Full | Self::None => Duration::ZERO,
+        }
+    }
+}
+
+/// L5: a witness parks many reaches at once, and a full link would drop their notices if those left together.
+pub fn notice_wait(period: Duration) -> Duration {
+    random_part_of(period.min(LONGEST_PERIOD) * 3 / 5)
+}
+
 /// L5: the least time between two packets of bulk. It stands in for a congestion window, which cannot
 /// fall below a packet a round trip.
 #[derive(Clone, Copy, Default)]

@@ -16,6 +16,7 @@ use bytes::Bytes;
 use tracing::{debug, info, warn};
 
 use crate::budget::{self, Allowance, Budget, Gate};
+use crate::congestion::{Restraint, notice_wait};
 use crate::dial::Dialler;
 use crate::dormant::Dormant;
 use crate::envelope::{Content, Id};
@@ -73,6 +74,8 @@ pub struct Link {
     /// When the newest message arrived. One that waits for its sender's budget is handed over much later.
     pub last_arrival: Option<Instant>,
     outboxes: PerLane<Queue>,
+    /// No message leaves before this.
+    held_until: Option<Instant>,
     period: Duration,
     budgets: PerLane<Budget>,
     packet_budget: Budget,
@@ -99,6 +102,7 @@ impl Link {
             inboxes: PerLane::default(),
             last_arrival: None,
             outboxes: PerLane::default(),
+            held_until: None,
             period,
             budgets: PerLane { urgent: whole, bulk: whole },
             packet_budget: Budget::new(budget::PACKET_HORIZON, now),
@@ -158,6 +162,12 @@ impl Link {
         self.due_at = Some(now);
     }
 
+    pub fn note_parking(&mut self, shared: &Shared, now: Instant) {
+        let waits = shared.restraint() == Restraint::FullAndParked;
+        self.held_until = waits.then(|| now + notice_wait(shared.settings.period));
+        self.due_at = Some(now);
+    }
+
     pub fn contact(&self) -> Option<Contact> {
         let dialler =
             self.dialler.as_ref().filter(|_| self.peer().is_some_and(|it| it.is_expected))?;
@@ -212,10 +222,11 @@ impl Link {
         // L5: the rules repeat what has had no effect, and so would fill the outbox faster than it empties.
         let is_slowed =
             lane == Lane::Bulk && self.sessions.last().is_some_and(Session::is_congested);
-        // A short one goes anyway, since it costs no more than the next probe.
+        // A short one goes anyway, since it costs no more than the next probe, unless those are restrained.
         let is_a_copy = |it: &Message| it.bytes == bytes && now < it.since + self.period / 2;
-        let is_under_way = bytes.len() > MAX_PACKET_BYTES / 2
-            && self.sessions.last().is_some_and(|it| it.resending().any(is_a_copy));
+        let is_dear = |it: &Session| bytes.len() > MAX_PACKET_BYTES / 2 || it.restraint().applies();
+        let is_under_way =
+            self.sessions.last().is_some_and(|it| is_dear(it) && it.resending().any(is_a_copy));
         if is_under_way || (is_slowed && self.outboxes.bulk.holds(&bytes)) {
             return 1;
         }
@@ -270,7 +281,11 @@ impl Link {
             }
             return;
         };
-        if let Err(ending) = self.sessions[at].receive(source, content, shared, now) {
+        let state = self.sessions[at].receive(source, content, shared, now);
+        if let Some(peer) = &self.peer {
+            shared.losses.add(self.key, peer.is_witness, self.sessions[at].take_loss());
+        }
+        if let Err(ending) = state {
             let started = self.sessions[at].started;
             self.end(at, &ending, shared, now);
             if let Some(dialler) = self.dialler.as_mut().filter(|_| self.sessions.is_empty()) {
@@ -315,6 +330,9 @@ impl Link {
     fn end(&mut self, at: usize, ending: &Ending, shared: &mut Shared, now: Instant) {
         let mut session = self.sessions.remove(at);
         self.keep_for_the_next(&mut session);
+        if session.restraint().applies() {
+            self.dialler.iter_mut().for_each(|it| it.expect_a_crowd(shared, now));
+        }
         // The reason may be the peer's own words.
         let why: String = ending.to_string().escape_debug().take(200).collect();
         if self.is_caller() {
@@ -355,15 +373,22 @@ impl Link {
 
         shared.out.counters.unsent_messages += self.outboxes.bulk.drop_stale(BULK_LIFETIME, now)
             + self.outboxes.urgent.drop_stale(shared.settings.period, now);
-        if let Some((newest, older)) = self.sessions.split_last_mut() {
-            newest.send(&mut self.outboxes, shared, now);
-            older.iter_mut().for_each(|session| session.send(&mut PerLane::default(), shared, now));
+        self.held_until.take_if(|at| *at <= now);
+        let mut outboxes = self.held_until.is_none().then_some(&mut self.outboxes);
+        for session in self.sessions.iter_mut().rev() {
+            session.send(outboxes.take().unwrap_or(&mut PerLane::default()), shared, now);
         }
         self.update_warning(shared, now);
 
         let is_wanted = !self.is_connected();
         let dial_at = self.dialler.as_ref().and_then(|dialler| dialler.deadline(is_wanted, shared));
-        let timer = self.sessions.iter().filter_map(|it| it.deadline(shared)).chain(dial_at).min();
+        let timer = self
+            .sessions
+            .iter()
+            .filter_map(|it| it.deadline(shared))
+            .chain(dial_at)
+            .chain(self.held_until)
+            .min();
         self.due_at = self.due_at.or(timer.map(|at| shared.round_up(at, Shared::TIMER_GRID)));
     }
 

@@ -10,8 +10,8 @@ const CARRIED: f64 = 0.95;
 /// A full disk is presumed to have room for so many times the served reaches, and less if its commits are slow.
 const GROWTH: f64 = 1.08;
 const CREEP: f64 = 1.003;
-/// A disk that parking has not relieved is let be for so many reviews.
-const RESPITE: u32 = 120 * REVIEWS_IN_A_PERIOD;
+/// A means that parking has not relieved is let be for so many reviews.
+pub const RESPITE: u32 = 120 * REVIEWS_IN_A_PERIOD;
 /// Commits that are too slow for any epoch are borne for so many reviews.
 const HASTE: u32 = 2 * REVIEWS_IN_A_PERIOD;
 /// A trial has succeeded after so many reviews, in which every reach has woken and reported.

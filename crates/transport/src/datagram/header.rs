@@ -2,11 +2,15 @@
 
 use bytes::{Buf, BufMut};
 
+use crate::congestion::Restraint;
+
 const WANTS_ACK: u8 = 1;
 const HAS_ACK: u8 = 2;
 const HAS_TOKEN: u8 = 4;
 const HAS_PLACE: u8 = 8;
 const IS_NEAR: u8 = 16;
+const IS_FULL: u8 = 32;
+const IS_FULL_AND_PARKED: u8 = 64;
 
 pub const MAX_BYTES: usize = 1 + (4 + size_of::<u128>()) + size_of::<u64>() + 1;
 
@@ -15,6 +19,7 @@ pub struct Header {
     pub wants_ack: bool,
     /// The sender has timed a round trip that no radio could make.
     pub is_near: bool,
+    pub restraint: Restraint,
     pub ack: Option<Ack>,
     /// From a [`Challenge`](crate::envelope::Content::Challenge).
     pub token: Option<u64>,
@@ -45,6 +50,11 @@ impl Header {
         if self.is_near {
             out[0] |= IS_NEAR;
         }
+        out[0] |= match self.restraint {
+            Restraint::None => 0,
+            Restraint::Full => IS_FULL,
+            Restraint::FullAndParked => IS_FULL_AND_PARKED,
+        };
         if let Some(Ack { newest_low_bits, missing, delay_ms }) = self.ack {
             let length = size_of::<u128>() - missing.leading_zeros() as usize / 8;
             out[0] |= HAS_ACK;
@@ -70,6 +80,11 @@ impl Header {
         let mut header = Self {
             wants_ack: flags & WANTS_ACK != 0,
             is_near: flags & IS_NEAR != 0,
+            restraint: match flags {
+                _ if flags & IS_FULL_AND_PARKED != 0 => Restraint::FullAndParked,
+                _ if flags & IS_FULL != 0 => Restraint::Full,
+                _ => Restraint::None,
+            },
             ..Self::default()
         };
         if flags & HAS_ACK != 0 {
@@ -100,6 +115,7 @@ mod tests {
         let header = Header {
             wants_ack: true,
             is_near: true,
+            restraint: Restraint::FullAndParked,
             ack: Some(Ack { newest_low_bits: 513, missing: u128::MAX - 1, delay_ms: 40 }),
             token: Some(77),
             place: Some(Place { index: 6, count: 7 }),

@@ -22,9 +22,9 @@ use self::header::{Ack, Header, Place};
 use self::resend::Unacknowledged;
 pub use self::resend::{is_probe_doubled, probe_wait};
 use self::seal::{Opened, Opener, Sealer, Window, number_near};
-use crate::Counters;
-use crate::congestion::Retries;
+use crate::congestion::Restraint;
 use crate::lane::{Message, Queue, Room};
+use crate::{Counters, Loss};
 
 /// A longer message goes by QUIC's stream, as do all while so much is unacknowledged (B2).
 pub const MAX_BURST_BYTES: usize = burst::ROOM.bytes;
@@ -54,6 +54,12 @@ pub(crate) struct Datagrams {
     /// Whether QUIC has timed the path as near, and whether the peer says that it has.
     pub is_near_by_quic: bool,
     is_near_by_the_peer: bool,
+    own_restraint: Restraint,
+    peers_restraint: Restraint,
+    pub loss: Loss,
+    /// The newest of this node's numbers that the peer's windows have shown.
+    newest_shown: u64,
+    period: Duration,
 }
 
 /// The sealed packets of one burst.
@@ -69,7 +75,7 @@ impl Datagrams {
         Some(Self {
             sealer,
             opener,
-            unacknowledged: Unacknowledged::new(quic.min_rtt(), Retries::new(period, now)),
+            unacknowledged: Unacknowledged::new(quic.min_rtt(), period, now),
             rows: Rows::default(),
             unread: Queue::default(),
             heard_at: now,
@@ -78,6 +84,11 @@ impl Datagrams {
             token: None,
             is_near_by_quic: false,
             is_near_by_the_peer: false,
+            own_restraint: Restraint::None,
+            peers_restraint: Restraint::None,
+            loss: Loss::default(),
+            newest_shown: 0,
+            period,
         })
     }
 
@@ -87,6 +98,7 @@ impl Datagrams {
         if now < self.heard_at + ACK_DELAY && self.opener.claims_the_newest(packet) {
             return None;
         }
+        let newest_before = self.opener.window().newest;
         let Some(Opened { number, is_new, plain }) = self.opener.open(packet) else {
             counters.refused_packets += 1;
             return None;
@@ -100,12 +112,26 @@ impl Datagrams {
         if !is_new {
             return None;
         }
+        // What a cut has swallowed says nothing of the link that is back.
+        let was_cut = self.heard_at + self.period * 3 / 2 < now;
+        let mut loss = self.opener.window().loss_after(newest_before);
         (self.heard_at, self.is_near_by_the_peer) = (now, header.is_near);
         self.unacknowledged.note_peer_is_alive();
         if let Some(Ack { newest_low_bits, missing, delay_ms }) = header.ack {
             let newest = number_near(self.sealer.newest(), newest_low_bits)?;
             let delay = Duration::from_millis(delay_ms.into());
-            self.unacknowledged.acknowledge(Window { newest, missing }, delay, now);
+            let window = Window { newest, missing };
+            loss += window.loss_after(self.newest_shown);
+            self.newest_shown = self.newest_shown.max(newest);
+            self.unacknowledged.acknowledge(window, delay, now);
+        }
+        if !was_cut {
+            self.loss += loss;
+        }
+        // A copy says what held when it was sealed.
+        if number > newest_before {
+            self.peers_restraint = header.restraint;
+            self.restrain(self.own_restraint, now);
         }
         let joined =
             header.place.map(|place| self.rows.add(number, place, row).unwrap_or_default());
@@ -114,6 +140,15 @@ impl Datagrams {
         }
         counters.refused_messages += self.unread.drop_excess(UNREAD_ROOM);
         header.token
+    }
+
+    pub fn restrain(&mut self, own: Restraint, now: Instant) {
+        self.own_restraint = own;
+        self.unacknowledged.restrain(own.max(self.peers_restraint), now);
+    }
+
+    pub fn restraint(&self) -> Restraint {
+        self.own_restraint.max(self.peers_restraint)
     }
 
     /// A crowd's handshakes stand in a queue, and so do most of a witness's packets, which leave in bursts.
@@ -163,10 +198,12 @@ impl Datagrams {
             return None;
         }
         // On a near path it is soon enough to resend, but not every lane is resent.
-        let is_repaired =
-            messages.iter().any(|it| it.lane.is_repaired() && (is_far || !it.lane.is_resent()));
-        let wants_ack =
-            messages.iter().any(|it| it.lane.is_resent()) || self.heard_at + QUIET_LIMIT <= now;
+        let is_repaired = !self.restraint().applies()
+            && messages.iter().any(|it| it.lane.is_repaired() && (is_far || !it.lane.is_resent()));
+        // A parked witness repeats its notice to whoever goes on speaking, which costs less than to have all answer.
+        let wants_ack = self.own_restraint != Restraint::FullAndParked
+            && (messages.iter().any(|it| it.lane.is_resent())
+                || self.heard_at + QUIET_LIMIT <= now);
         let (bytes, messages) = (burst::encode(&messages), Arc::from(messages));
         let rows = bytes.chunks(bytes.len().div_ceil(row_count(bytes.len(), is_repaired)));
         let (count, mut packets) = (rows.len() as u8, Vec::new());
@@ -190,8 +227,10 @@ impl Datagrams {
             let delay_ms = (now - since).as_millis().try_into().unwrap_or(u8::MAX);
             Ack { newest_low_bits: newest as u16, missing, delay_ms }
         });
-        let is_near = self.is_timed_as_near();
-        self.sealer.seal(&Header { ack, is_near, token: self.token.take(), ..header }.encode(row))
+        let (is_near, restraint) = (self.is_timed_as_near(), self.own_restraint);
+        self.sealer.seal(
+            &Header { ack, is_near, restraint, token: self.token.take(), ..header }.encode(row),
+        )
     }
 
     /// Packets that are due again, and one for what has found no burst to ride on.

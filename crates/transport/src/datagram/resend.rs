@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use super::FAR_ROUND_TRIP;
 use super::seal::Window;
 use crate::MAX_PACKET_BYTES;
-use crate::congestion::Retries;
+use crate::congestion::{Restraint, Retries};
 use crate::lane::Message;
 
 /// The peer's delay in acknowledging, both ends' timers, and a busy processor.
@@ -70,12 +70,17 @@ pub struct Unacknowledged {
     /// Those since the peer's last packet of any kind.
     silent_probes: u32,
     retries: Retries,
+    period: Duration,
+    /// The greater of what the two ends ask.
+    restraint: Restraint,
+    /// When the wait for `probe_at` began.
+    waiting_since: Instant,
     /// False from the waking of a dormant connection until a packet is acknowledged.
     pub has_worked: bool,
 }
 
 impl Unacknowledged {
-    pub fn new(round_trip: Duration, retries: Retries) -> Self {
+    pub fn new(round_trip: Duration, period: Duration, now: Instant) -> Self {
         let (packets, round_trips) = (Vec::new(), [round_trip].into());
         Self {
             packets,
@@ -87,7 +92,10 @@ impl Unacknowledged {
             probe_at: None,
             probes: 0,
             silent_probes: 0,
-            retries,
+            retries: Retries::new(period, now),
+            period,
+            restraint: Restraint::None,
+            waiting_since: now,
             has_worked: true,
         }
     }
@@ -150,7 +158,25 @@ impl Unacknowledged {
     }
 
     fn probe_at(&self) -> Option<Instant> {
-        self.probe_at.map(|at| at.max(self.retries.ready_at()))
+        let restrained = self.waiting_since + self.restraint.least_wait(self.period, self.probes);
+        self.probe_at.map(|at| at.max(self.retries.ready_at()).max(restrained))
+    }
+
+    fn wait_anew(&mut self, now: Instant) {
+        self.waiting_since = now;
+        self.probe_at = self.oldest().map(|_| now + self.wait(self.probes));
+    }
+
+    /// A full link has no room for what is stale. The newest packet stays, or a dead peer would not be noticed.
+    pub fn restrain(&mut self, restraint: Restraint, now: Instant) {
+        let before = std::mem::replace(&mut self.restraint, restraint);
+        if restraint == Restraint::FullAndParked && before != restraint {
+            self.packets.clear();
+            self.forget_probes(now);
+        } else if restraint.applies() {
+            let stale = self.packets.partition_point(|it| it.first_sent_at + self.period < now);
+            self.packets.drain(..stale.min(self.packets.len().saturating_sub(1)));
+        }
     }
 
     pub fn push(&mut self, number: u64, sealed: Vec<u8>, messages: Arc<[Message]>, now: Instant) {
@@ -163,7 +189,9 @@ impl Unacknowledged {
             sent_at,
             resend_at: None,
         });
-        self.probe_at = self.probe_at.or_else(|| Some(now + self.wait(0)));
+        if self.probe_at.is_none() {
+            self.wait_anew(now);
+        }
     }
 
     /// Takes the peer's window, which it had held back for `delay`.
@@ -188,7 +216,9 @@ impl Unacknowledged {
         let round_trip = self.round_trip();
         for packet in self.packets.iter_mut().filter(|it| it.number < window.newest) {
             // It may only have been overtaken.
-            packet.resend_at = Some(packet.sent_at + round_trip * 3 / 2);
+            let copies = u32::from(packet.sent_at > packet.first_sent_at);
+            let wait = self.restraint.least_wait(self.period, copies).max(round_trip * 3 / 2);
+            packet.resend_at = Some(packet.sent_at + wait);
         }
         self.forget_probes(now);
     }
@@ -205,7 +235,7 @@ impl Unacknowledged {
 
     fn forget_probes(&mut self, now: Instant) {
         (self.probes, self.silent_probes) = (0, 0);
-        self.probe_at = self.oldest().map(|_| now + self.wait(0));
+        self.wait_anew(now);
     }
 
     /// They all went to an address that the peer no longer has.
@@ -237,9 +267,10 @@ impl Unacknowledged {
         self.probes += 1;
         self.silent_probes += 1;
         self.retries.spend(now);
-        self.probe_at = Some(now + self.wait(self.probes));
+        self.wait_anew(now);
         let (mut probe_bytes, is_given_up) = (0, self.is_given_up());
-        for packet in self.packets.iter_mut().rev() {
+        let most = if self.restraint.applies() { 1 } else { usize::MAX };
+        for packet in self.packets.iter_mut().rev().take(most) {
             probe_bytes += packet.sealed.len();
             if probe_bytes <= MAX_PACKET_BYTES && !is_given_up {
                 packet.resend_at = Some(now);

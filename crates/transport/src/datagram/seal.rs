@@ -14,6 +14,8 @@ use quinn_proto::crypto::Session;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, UnboundKey};
 use zeroize::Zeroizing;
 
+use crate::Loss;
+
 const KEY_BYTES: usize = 32;
 const NUMBER_BYTES: usize = size_of::<u16>();
 pub const OVERHEAD_BYTES: usize = NUMBER_BYTES + MAX_TAG_LEN;
@@ -95,6 +97,13 @@ impl Window {
     pub fn has(self, number: u64) -> Option<bool> {
         let Some(age) = self.newest.checked_sub(number) else { return Some(false) };
         (age < Self::NUMBERS).then(|| self.missing >> age & 1 == 0)
+    }
+
+    /// Among its numbers after this one. Only the last few count, so that no peer can outweigh the others by a leap.
+    pub fn loss_after(self, number: u64) -> Loss {
+        const MOST_PACKETS: u64 = 4;
+        let packets = self.newest.saturating_sub(number).min(MOST_PACKETS) as u32;
+        Loss { packets, lost: (self.missing & ((1 << packets) - 1)).count_ones() }
     }
 
     /// Returns whether the number is certainly new.

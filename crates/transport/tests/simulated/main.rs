@@ -6,6 +6,7 @@ mod cuts;
 mod datagrams;
 mod dialling;
 mod floods;
+mod full_link;
 mod links;
 mod net;
 mod queues;

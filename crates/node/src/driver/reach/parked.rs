@@ -19,6 +19,8 @@ impl Reach {
         let Some(seat) = &mut self.seat else { return Ok((false, u64::MAX)) };
         let (news, due_ms) = seat.review(clock::now_ms());
         if let Some(is_parked) = news {
+            // The transport must know before the notices come, which it spreads on a full link.
+            self.links.with(|transport, now| transport.park(is_parked, now));
             self.handle(Event::Park(is_parked))?;
             self.hurry_vitals();
             self.showing.hurry();
@@ -50,7 +52,7 @@ impl Reach {
             .iter_mut()
             .for_each(|it| it.last_commit = self.commits.last_took().unwrap_or_default());
         if let Some(seat) = self.seat.as_mut().filter(|_| self.archive.earliest_epoch().is_some()) {
-            seat.report(self.machine.outlook(), is_disk_slow, self.delta);
+            seat.report(self.machine.outlook(), is_disk_slow, self.delta, &self.links);
         }
     }
 

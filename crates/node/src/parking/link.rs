@@ -1,0 +1,205 @@
+//! Tells that a witness's link is full, and how many reaches it carries (L3).
+//!
+//! Only a witness's own link lies on the way both to its stations and to most of the other witnesses. So it takes loss
+//! on all of those to blame the link. Radios cannot feign that, nor can liars, since one of those witnesses is honest.
+//!
+//! A [`Budget`] of the packets that arrive says when to park, and how deep. A link does not show its room, and a
+//! waking's packets come late, so from then on the places follow the loss.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use basin_reading::NodeKey;
+use basin_transport::{Loss, Losses};
+use tracing::debug;
+
+use super::REVIEWS_IN_A_PERIOD as PERIOD;
+use super::budget::{Budget, FILL, LEAST_PLACES, Load};
+use super::disk::RESPITE;
+
+/// A path that loses less does no harm.
+const LOSSY: f64 = 0.03;
+/// So many reviews are remembered.
+const REMEMBERED: usize = 16 * PERIOD as usize;
+/// The retries that are under way keep the link full for so many reviews after the first cut, and after a later one.
+const DRAINING: u32 = 5 * PERIOD;
+const SETTLING: u32 = 2 * PERIOD;
+/// Restraint alone ends most bursts, so it takes so many reviews to blame the places.
+const PATIENCE: u32 = PERIOD + 2;
+/// What a cut keeps of the places that have filled the link.
+const KEPT: f64 = 0.7;
+/// A late epoch takes six times the packets of a timely one, so a few late reaches keep a link full. It empties once
+/// only this part of the places is used, and the rest return over so many periods.
+const DRAINED: f64 = 0.25;
+const REFILLING: f64 = 4.0;
+/// After so many reviews without a full link, the places grow beyond the supply.
+const QUIET: u32 = 5 * PERIOD;
+/// The supply has grown once so many times as much has come for three periods. A queue hides a shorter excess.
+const BEYOND: f64 = 1.15;
+/// The part by which the places grow in a period, and the least step: within the supply, beyond it, and once it has grown.
+const CREEP: (f64, f64) = (0.05, 0.4);
+const PROBE: (f64, f64) = (0.15, 1.0);
+const STRIDE: (f64, f64) = (0.25, 2.0);
+
+#[derive(Default)]
+pub struct Link {
+    budget: Budget,
+    narrow: Option<Narrow>,
+    respite: u32,
+    /// The reviews since the link was last found full.
+    calm_for: Option<u32>,
+    /// Of each review in the last period, the newest first.
+    witnesses: VecDeque<BTreeMap<NodeKey, Loss>>,
+    /// The stations' loss, and the packets that came in a second.
+    reviews: VecDeque<(Loss, f64)>,
+}
+
+/// What a witness knows while it parks for its link.
+struct Narrow {
+    places: f64,
+    /// The places that the link should carry once it has emptied.
+    aim: f64,
+    /// The packets a second that came at the last cut, and the most since the link has been full.
+    supply: f64,
+    peak: f64,
+    /// The reviews until it may cut, if each finds the link full.
+    patience: u32,
+    /// Since the link has been full.
+    has_cut: bool,
+}
+
+/// Of a witness's reaches.
+#[derive(Clone, Copy, Debug)]
+pub struct Counts {
+    pub all: usize,
+    /// The floods and dams.
+    pub first: usize,
+    pub served: usize,
+    /// Those of the served ones whose last epoch was on time, and late. The others lack a quorum, or have just woken.
+    pub on_time: usize,
+    pub late: usize,
+}
+
+impl Link {
+    pub fn places(&self) -> Option<f64> {
+        self.narrow.as_ref().map(|it| it.places)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.calm_for.is_some_and(|it| it < PERIOD)
+    }
+
+    /// Takes what each reach has received and lost in the time that has `passed`.
+    pub fn review(&mut self, losses: &[Losses], passed: Duration, counts: Counts) {
+        let Counts { all, first, served, on_time, late } = counts;
+        let (loss, used) = self.remember(losses, passed);
+        let does_harm = match self.narrow {
+            // Loss comes before lateness, so a witness that knows its link to be narrow does not wait for that.
+            Some(_) => late > on_time || loss > 2.0 * self.least_loss() + LOSSY,
+            // Retries make up for any other loss, so only a full link delivers less than in calm.
+            None => late > on_time || self.budget.is_far_too_little(used, served as f64),
+        };
+        self.respite = self.respite.saturating_sub(1);
+        let is_behind = self.respite == 0 && does_harm && loss > LOSSY && self.loses_to_witnesses();
+        let was_full = self.is_full();
+        self.calm_for =
+            if is_behind { Some(0) } else { self.calm_for.map(|it| it.saturating_add(1)) };
+        debug!(is_behind, used, loss, ?counts, places = self.places(), "measured the link");
+        if self.narrow.is_none() {
+            let (served, kept_up) = (served as f64, served as f64 * (1.0 - loss));
+            let load = Load { is_behind, used, busy: 1.0, allowed: f64::INFINITY, served, kept_up };
+            self.budget.review(load, all, first);
+            self.narrow = self.budget.take_places().map(|aim| {
+                let places = (aim * DRAINED).max(LEAST_PLACES);
+                let supply = self.arrivals(2);
+                Narrow { places, aim, has_cut: true, supply, peak: supply, patience: DRAINING }
+            });
+        } else if is_behind {
+            self.cut(was_full);
+        } else {
+            self.grow(all);
+        }
+    }
+
+    fn cut(&mut self, was_full: bool) {
+        let (lately, now) = (self.arrivals(PATIENCE), self.arrivals(1));
+        let Some(narrow) = &mut self.narrow else { return };
+        narrow.peak = if was_full { narrow.peak.max(lately) } else { now };
+        narrow.patience -= 1;
+        if narrow.patience > 0 {
+            return;
+        }
+        // A link that loses as much with far fewer packets is not full, and signs no less for serving every reach.
+        if narrow.places == LEAST_PLACES && lately < narrow.peak / 2.0 {
+            *self = Self { respite: RESPITE, ..Self::default() };
+            return;
+        }
+        let kept = KEPT * (lately / narrow.supply).min(1.0);
+        if std::mem::replace(&mut narrow.has_cut, true) {
+            narrow.places = (narrow.places * DRAINED).max(LEAST_PLACES);
+        } else {
+            // The parked stations' first knocks and dials fill the link once more, before all places are in use.
+            narrow.aim = narrow.aim.max(narrow.places) * kept;
+            narrow.places = (narrow.places * kept).max(LEAST_PLACES);
+        }
+        (narrow.supply, narrow.patience) = (lately, SETTLING);
+    }
+
+    fn grow(&mut self, reaches: usize) {
+        let (lately, for_long) = (self.arrivals(PERIOD), self.arrivals(3 * PERIOD));
+        let calm_for = self.calm_for.unwrap_or(0);
+        let Some(narrow) = &mut self.narrow else { return };
+        if calm_for >= PERIOD {
+            (narrow.patience, narrow.has_cut) = (PATIENCE, false);
+        }
+        let (part, least) = match calm_for {
+            0..PERIOD => return,
+            _ if for_long > BEYOND * narrow.supply => STRIDE,
+            _ if calm_for > QUIET => PROBE,
+            _ if lately > FILL * narrow.supply => return,
+            _ if narrow.places < narrow.aim => (0.0, narrow.aim / REFILLING),
+            _ => CREEP,
+        };
+        narrow.places += (part * narrow.places).max(least) / f64::from(PERIOD);
+        self.narrow.take_if(|it| it.places >= reaches as f64);
+    }
+
+    /// Returns the part of the stations' packets that was lost, and the packets that came in a second.
+    fn remember(&mut self, losses: &[Losses], passed: Duration) -> (f64, f64) {
+        let mut witnesses = BTreeMap::<_, Loss>::new();
+        for (key, loss) in losses.iter().flat_map(|it| &it.witnesses) {
+            *witnesses.entry(*key).or_default() += *loss;
+        }
+        self.witnesses.push_front(witnesses);
+        self.witnesses.truncate(PERIOD as usize);
+        let stations = losses.iter().map(|it| it.stations).sum::<Loss>();
+        let received = losses.iter().map(|it| it.received_packets).sum::<u64>();
+        let used = received as f64 / passed.as_secs_f64();
+        self.reviews.push_front((stations, used));
+        self.reviews.truncate(REMEMBERED);
+        (stations.part(), used)
+    }
+
+    /// Packets a second, in so many of the last reviews.
+    fn arrivals(&self, reviews: u32) -> f64 {
+        let rates = self.reviews.iter().take(reviews as usize).map(|(_, used)| used);
+        rates.clone().sum::<f64>() / rates.len() as f64
+    }
+
+    /// To most of them, the silent ones counted.
+    fn loses_to_witnesses(&self) -> bool {
+        let loss_of = |key| self.witnesses.iter().filter_map(|it| it.get(key)).copied().sum();
+        let lossy = self.witnesses[0].keys().filter(|key| Loss::part(loss_of(key)) > LOSSY);
+        2 * lossy.count() > self.witnesses[0].len()
+    }
+
+    /// The stations' loss in the best of the last periods, which is not the load's doing.
+    fn least_loss(&self) -> f64 {
+        let losses = Vec::from_iter(self.reviews.iter().map(|(loss, _)| *loss));
+        let periods = losses.chunks_exact(PERIOD as usize).map(|it| it.iter().copied().sum());
+        periods.map(Loss::part).fold(1.0, f64::min)
+    }
+}
