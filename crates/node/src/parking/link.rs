@@ -36,13 +36,13 @@ const KEPT: f64 = 0.7;
 const DRAINED: f64 = 0.25;
 const REFILLING: f64 = 4.0;
 /// After so many reviews without a full link, the places grow beyond the supply.
-const QUIET: u32 = 5 * PERIOD;
+const QUIET: u32 = 8 * PERIOD;
 /// The supply has grown once so many times as much has come for three periods. A queue hides a shorter excess.
 const BEYOND: f64 = 1.15;
 /// The part by which the places grow in a period, and the least step: within the supply, beyond it, and once it has grown.
 const CREEP: (f64, f64) = (0.05, 0.4);
-const PROBE: (f64, f64) = (0.15, 1.0);
-const STRIDE: (f64, f64) = (0.25, 2.0);
+const PROBE: (f64, f64) = (0.1, 0.8);
+const STRIDE: (f64, f64) = (0.15, 1.5);
 
 #[derive(Default)]
 pub struct Link {
