@@ -11,7 +11,6 @@ from test_records_and_clocks import river as river
 
 STATION = STATIONS[0]
 POWER_CUT_EPOCHS, SLOW_S, FAST_S = 30, 12, 3600
-REASON = "it dates its record by a clock that nobody has borne out"
 
 
 def record_a_crest(river: River, slow_s: int = 0) -> int:
@@ -72,25 +71,22 @@ def test_a_seated_station_keeps_its_record_when_its_clock_jumps_ahead(river: Riv
     demand_the_crest(river, rose_in)
 
 
-@pytest.mark.xfail(strict=True, raises=Backdated, reason=REASON)
 @pytest.mark.parametrize("end", [swap_it_out, close_the_reach])
-def test_known_issue_a_last_record_is_dated_despite_a_slow_clock(river: River, end) -> None:
+def test_a_last_record_is_dated_despite_a_slow_clock(river: River, end) -> None:
     rose_in = record_a_crest(river, SLOW_S)
     end(river)
     demand_the_crest(river, rose_in)
 
 
-@pytest.mark.xfail(strict=True, raises=CrestLost, reason=REASON)
 @pytest.mark.parametrize("end", [swap_it_out, close_the_reach])
-def test_known_issue_a_last_record_outlasts_a_jump_of_the_clock(river: River, end) -> None:
+def test_a_last_record_outlasts_a_jump_of_the_clock(river: River, end) -> None:
     rose_in = record_a_crest(river)
     end(river)
     river.clock.set(FAST_S)
     demand_the_crest(river, rose_in)
 
 
-@pytest.mark.xfail(strict=True, raises=CrestLost, reason="a witness at rest hears no leaver")
-def test_known_issue_a_leaver_gives_its_record_after_the_closing(river: River) -> None:
+def test_a_leaver_gives_its_record_after_the_closing(river: River) -> None:
     rose_in = record_a_crest(river)
     swap_it_out(river)
     close_the_reach(river)

@@ -155,3 +155,16 @@ fn h1_a_client_that_asks_for_the_unsigned_epoch_begins_no_search() {
     });
     assert_eq!(requests[0], requests[1]);
 }
+
+#[test]
+fn l7_a_station_stays_in_reach_after_two_late_epochs_and_not_after_three() {
+    let mut world = World::signing(Plan::of(7, 5));
+    world.run_epochs(3);
+    world.lose(|_, message| matches!(message, Message::ToStation(_) | Message::History(_)));
+    let first = world.epoch();
+    let knocks = [0, 1, 2, 3].map(|late| {
+        world.run_to_ms(world.charter.schedule.deadline_ms(first + late) - world.delta_ms());
+        world.awaits_signature(0)
+    });
+    assert_eq!(knocks, [true, true, true, false]);
+}

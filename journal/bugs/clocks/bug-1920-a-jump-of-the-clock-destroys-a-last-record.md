@@ -1,4 +1,4 @@
-# Bug 1920: a clock that jumps ahead destroys a station's last record (open)
+# Bug 1920: a clock that jumps ahead destroys a station's last record
 
 **Found by** an independent test of the fixes of bugs 1821 and 1823.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Record::send` calls `Record::date`, which assumes that others have borne the clock out. `send_the_record_before` calls it without anybody's word for the time. So `date` moves each entry an hour forward, past the end of the seat or the reach, and `end_before` drops it.
 
-**A fix to try.** Have a last record wait for the witnesses' time before it is dated, and call `date` before `end_before`. At the least, `date` must move nothing on an unconfirmed clock.
+**Fix.** A last record with undated entries waits for three witnesses' answers about the time. It is dated by the earlier of their time and the station's own, and only then cut at the end of the seat or the reach.
 
-**Test.** `test_known_issue_a_last_record_outlasts_a_jump_of_the_clock`.
+**Test.** `crates/adversary/tests/parking/last_records.rs` crosses a swap, a closing and both with four clocks and three kinds of parking. On real processes: `test_a_last_record_outlasts_a_jump_of_the_clock`.

@@ -1,4 +1,4 @@
-# Bug 1925: the witnesses of a closed reach take no record from a leaver (open)
+# Bug 1925: the witnesses of a closed reach take no record from a leaver
 
 **Found by** an independent test of the fix of bug 1821.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `answer_at_rest` drops `LateReports` from anybody who is not in the last roster. Only `on_caller` got the exception for leavers.
 
-**A fix to try.** Give `answer_at_rest` the same exception. It has no timer, so check that the leaver also gets its answer.
+**Fix.** `answer_at_rest` hands records and questions about the time to `on_caller`, so one rule serves both.
 
-**Test.** `test_known_issue_a_leaver_gives_its_record_after_the_closing`.
+**Test.** `crates/adversary/tests/parking/last_records.rs` crosses a swap, a closing and both with four clocks and three kinds of parking. On real processes: `test_a_leaver_gives_its_record_after_the_closing`.

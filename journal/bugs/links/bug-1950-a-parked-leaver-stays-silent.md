@@ -8,6 +8,6 @@ If the cut begins during a turn, the station sends its record and leaves within 
 
 **Cause.** The station holds each witness's notice of parking, so `withhold` in `node/parking.rs` drops all that it sends, even its position. Only a message from the witness ends a notice. A witness gives notices only to its peers, and a leaver is none. Nor is any station of a closed reach.
 
-**Fix.** Open. Forget a witness's notice on each new connection, since a parked witness repeats it.
+**Fix.** A station forgets a witness's notice on each new connection, since a parked witness repeats it. It heeds none once it has left, or its reach has closed. It then knows nothing of the turns, so it repeats its last record in every epoch: a pause of six could miss each turn.
 
-**Test.** `test_known_issue_a_leaver_that_was_cut_off_while_parked_leaves` in `interop/test_leavers_of_parked_reaches.py`.
+**Test.** `crates/adversary/tests/parking/last_records.rs` crosses a swap, a closing and both with four clocks and three kinds of parking.

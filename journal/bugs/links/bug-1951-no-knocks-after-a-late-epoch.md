@@ -7,6 +7,6 @@ The next epoch was then late too in 8 of 14 trials, and took about 5.5 s. Before
 
 **Cause.** By the code, `awaits_signature` now demands that the very last epoch was signed in time, where any of the last three used to do. So a station whose port changes after its report does not knock, and gets no call until its next report.
 
-**Fix.** Open. Allow two or three unsigned epochs again. The knocks would still begin only near the last call.
+**Fix.** A station knocks while any of the last three epochs was signed in time, as it used to. The knocks still begin only near the last call. A reach that gets stuck pays for two more epochs of them.
 
-**Test.** None, since it rests on chance and takes minutes on real processes.
+**Test.** `l7_a_station_stays_in_reach_after_two_late_epochs_and_not_after_three` checks the rule in the simulator. The run behind a NAT was not repeated.

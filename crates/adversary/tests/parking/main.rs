@@ -1,6 +1,7 @@
 //! A parked reach is silent and loses nothing, and one witness parks nothing at the others (L2, L3).
 #![cfg(test)]
 
+mod last_records;
 mod restarts;
 mod waking;
 

@@ -94,6 +94,8 @@ impl Node {
         }
         if self.winding.is_at_rest {
             self.known.peers.clear();
+            // No waking reaches a node at rest, and a parked one would withhold its answers (L2).
+            *self.parking = Default::default();
             let notice = Action::Notice(Severity::Info, "the reach has closed".into());
             turn.actions.extend([notice, Action::Peers(Vec::new())]);
             turn.actions.extend(self.station.iter_mut().flat_map(|it| it.release()));
@@ -142,10 +144,10 @@ impl Node {
         self.answer_late_reports(turn);
         match message {
             Message::Position(position) => self.on_position(turn, from, position),
+            Message::LateReports(_) | Message::IsIt(_) => self.on_caller(turn, from, message),
             _ if !is_a_member || self.is_beyond_its_ration(from, &message) => Ok(()),
             // A member with an empty disk learns from the answer where the history begins.
             Message::Hello(hello) => self.on_hello(turn, from, hello),
-            Message::LateReports(late) => self.on_late_reports(turn, from, &late),
             Message::History(it @ (Fetch(_) | FetchOutcomes(_))) => self.on_history(turn, from, it),
             Message::Voucher(it @ Want(_)) => self.on_voucher_message(turn, from, it),
             _ => Ok(()),

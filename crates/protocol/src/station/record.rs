@@ -154,9 +154,14 @@ impl Record {
         [self.save(hour)].into_iter().chain(erasure).collect()
     }
 
-    /// Others have borne its clock out, so the boot clock shows when each entry since the start was taken.
+    /// Whether the dates of some entries rest on a clock that nobody has borne out.
+    pub fn has_undated(&self) -> bool {
+        !self.undated.is_empty()
+    }
+
+    /// Others have borne the view's time out, so the boot clock shows when each entry since the start was taken.
     /// That is done only once: a machine that is paused later may stop its boot clock, and not lose its dates.
-    fn date(&mut self, view: View) -> Vec<Action> {
+    pub fn date(&mut self, view: View) -> Vec<Action> {
         let (schedule, now) = (view.known.rosters.schedule(), view.now);
         let (mut moved, mut changed) = (Vec::new(), BTreeSet::new());
         self.is_dated = true;
@@ -280,6 +285,11 @@ impl Record {
             true
         });
         ((*entries != before).then(|| self.save(hour)), reports)
+    }
+
+    /// The next sending repeats what too few witnesses have saved.
+    pub fn hurry(&mut self) {
+        self.sent.iter_mut().for_each(|it| it.sent_in = 0);
     }
 
     /// This witness has saved the message that ends with this epoch.

@@ -252,6 +252,14 @@ impl Clocks {
         finders.count() >= roster.witness_quorum().one_honest()
     }
 
+    /// The time that both its own clock and an honest witness's have reached, unless its own may be slow (A9).
+    pub fn agreed_ms(&self, now: Now, roster: &Roster) -> Option<u64> {
+        let times_ms =
+            self.of(&roster.witnesses).filter_map(|it| Some(carried(it?.at_least?, now)));
+        let theirs_ms = reached_by(roster.witness_quorum().one_honest(), times_ms);
+        self.is_surely_not_slow(roster).then_some(theirs_ms.min(now.unix_ms))
+    }
+
     /// A1: by the peer's clock, this node started no later than this.
     pub fn on_start(&mut self, from: &NodeKey, unix_ms: u64) {
         if let Some(peer) = self.peers.get_mut(from) {

@@ -41,8 +41,8 @@ impl Reach {
     }
 
     pub(super) fn report_the_load(&mut self) {
-        // A reach that has closed needs no place (O16).
-        self.seat.take_if(|_| self.archive.is_final());
+        // A reach that has closed needs no place. But only its seat can wake it, to take the last records (O16).
+        self.seat.take_if(|it| it.parked_for().is_none() && self.archive.is_final());
         // A longer commit shows a stall, which no parking shortens. A dark reach is late on any disk.
         let slow = LEAST_LIMIT.max(self.period() / 10)..self.period();
         let is_disk_slow = self.seat.is_some()
