@@ -8,8 +8,6 @@ import subprocess
 import time
 from pathlib import Path
 
-import pytest
-
 from support.basin import small_basin
 from support.system import BASIN, wait_for
 
@@ -54,6 +52,5 @@ def test_an_export_learns_a_datum_that_its_directory_lacks(tmp_path: Path) -> No
     demand_the_datums(tmp_path, stall_s=0)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongDatumError, reason="no answer passes for no news")
-def test_known_issue_an_export_names_the_datum_after_a_stall(tmp_path: Path) -> None:
+def test_an_export_names_the_datum_after_a_stall(tmp_path: Path) -> None:
     demand_the_datums(tmp_path, stall_s=1.8)

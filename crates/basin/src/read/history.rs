@@ -1,5 +1,6 @@
 //! `basin export` and `basin audit`: a reach's whole history, and the proof that it is whole.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufReader, BufWriter};
 use std::path::PathBuf;
@@ -7,21 +8,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use basin_api::client::Client;
+use basin_api::client::{Client, rosters_path};
+use basin_api::wire::Encoded;
 use basin_archive::dates::When;
+use basin_protocol::roster::Rosters;
 use basin_relay::audit::Extent;
 use basin_relay::export::Export;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::time::timeout;
 
 use crate::shared::progress::Progress;
-use crate::shared::source::{SourceArgs, read_key};
+use crate::shared::source::{REQUEST_TIMEOUT, Reach, SourceArgs, read_key};
 use crate::shared::system::{now_ms, say};
 
 /// What a pipe holds.
 const READ_BYTES: usize = 64 * 1024;
 
-/// An export waits so long for rosters that the directory lacks.
-const ROSTERS_WAIT: Duration = Duration::from_secs(3);
+/// An export waits so long for each answer about later rosters, at its first try and at its second.
+const ROSTERS_WAITS: [Duration; 2] = [Duration::from_secs(1), REQUEST_TIMEOUT];
 
 #[derive(clap::Args)]
 pub struct AuditArgs {
@@ -70,17 +74,48 @@ pub struct ExportArgs {
 pub async fn export(ExportArgs { source, dates }: ExportArgs) -> Result<()> {
     let span = dates.span()?;
     let (reach, key) = source.one_keyed_reach().await?;
-    let servers = reach.servers.iter().map(|server| server.address.clone()).collect();
     let roster = reach.rosters.as_ref().map(|it| it.in_force(now_ms()).shared());
     let (schedule, closed_from) = (reach.schedule, reach.closed_from());
-    let (mut learner, client) = (reach.clone(), Client::new(ROSTERS_WAIT / 3));
-    let has_all = timeout(ROSTERS_WAIT, learner.catch_up(&client)).await.is_ok();
-    let rosters = learner.rosters.filter(|_| has_all).map(Arc::new);
+    let (rosters, servers) = rosters_and_servers(reach.clone()).await;
     let export = Export { reach: reach.id, schedule, key, servers, roster, closed_from, rosters };
     let (mut out, mut progress) =
         (BufWriter::new(io::stdout().lock()), Progress::new(reach.schedule));
     let show = |next, all: &_| progress.show(next, all);
     Ok(export.write_pages_of(span.epochs(reach.schedule), &mut out, show).await?)
+}
+
+/// The rosters that give the readings their datums, and the servers whose readings they cover.
+///
+/// Silence does not show that there is no later roster. Unless a quorum of witnesses says so, a server that has not
+/// said so itself may hold readings on a later datum, and is left out.
+async fn rosters_and_servers(mut reach: Reach) -> (Option<Arc<Rosters>>, Vec<String>) {
+    let mut servers = Vec::from_iter(reach.servers.iter().map(|it| it.address.clone()));
+    let mut agreeing = BTreeSet::new();
+    for wait in ROSTERS_WAITS {
+        let (client, mut learner) = (Client::new(wait), reach.clone());
+        if timeout(wait * 3, learner.catch_up(&client)).await.is_ok() {
+            reach = learner;
+        }
+        let Some(rosters) = &reach.rosters else { return (None, servers) };
+        let (newest, path) = (rosters.newest(), rosters_path(rosters.newest()));
+        let witnesses = || newest.witnesses.iter().map(|it| &it.http);
+        let ask = async |server: &String| {
+            let later = client.get_json::<Vec<Encoded>>(server, &path).await.ok()?;
+            later.is_empty().then(|| server.clone())
+        };
+        let asked = BTreeSet::from_iter(witnesses().chain(&servers));
+        let mut answers = FuturesUnordered::from_iter(asked.into_iter().map(&ask));
+        agreeing.clear();
+        while let Some(answer) = answers.next().await {
+            agreeing.extend(answer);
+            let count = witnesses().filter(|it| agreeing.contains(*it)).count();
+            if count >= newest.witness_quorum().settling() {
+                return (Some(Arc::new(rosters.clone())), servers.clone());
+            }
+        }
+    }
+    servers.retain(|it| agreeing.contains(it));
+    (reach.rosters.map(Arc::new), servers)
 }
 
 pub fn audit(AuditArgs { key, part, file }: AuditArgs) -> Result<()> {
