@@ -4,8 +4,6 @@ import contextlib
 from collections.abc import Iterator
 from pathlib import Path
 
-import pytest
-
 from support.basin import small_basin
 from support.gauge import tcp_gauge
 from support.system import wait_for
@@ -43,8 +41,7 @@ def edited_after(tmp_path: Path, levels_mm: list[int], major: str) -> Iterator[l
         yield [stage for _, stage in agency.told()[before:]]
 
 
-@pytest.mark.xfail(strict=True, raises=PastAlertError, reason="the crest passes for a missed one")
-def test_known_issue_an_added_stage_raises_no_alert_for_a_watched_crest(tmp_path):
+def test_an_added_stage_raises_no_alert_for_a_watched_crest(tmp_path):
     added = '{ name = "Severe flood", level_mm = 5000, severity = "Extreme" },\n'
     with edited_after(tmp_path, [4500, 5500, 4500], added + MAJOR) as told:
         assert "Flood" in told
@@ -64,6 +61,5 @@ def test_a_graver_stage_is_told_just_above_a_lowered_stages_level(tmp_path):
     demand_the_graver_stage(tmp_path, 6001)
 
 
-@pytest.mark.xfail(strict=True, raises=UntoldError, reason="it is taken to have been told")
-def test_known_issue_a_graver_stage_is_told_at_a_lowered_stages_level(tmp_path):
+def test_a_graver_stage_is_told_at_a_lowered_stages_level(tmp_path):
     demand_the_graver_stage(tmp_path, 6000)

@@ -3,8 +3,6 @@
 import time
 from pathlib import Path
 
-import pytest
-
 from support.basin import small_basin
 from support.gauge import tcp_gauge
 from support.system import wait_for
@@ -17,8 +15,7 @@ class FalseNoticeError(Exception):
     """The river was below every stage of its time."""
 
 
-@pytest.mark.xfail(strict=True, raises=FalseNoticeError, reason="`earlier` is never filtered")
-def test_known_issue_a_new_datum_causes_no_notice_for_the_past(tmp_path: Path) -> None:
+def test_a_new_datum_causes_no_notice_for_the_past(tmp_path: Path) -> None:
     with (
         tcp_gauge(CALM_MM) as gauge,
         small_basin(tmp_path) as basin,

@@ -7,6 +7,6 @@
 **Cause.** `Ladder::applied_to` in `notices/teller.rs` matches by name first. So the lower stage is judged at the higher's level, and the former ladder loses its lower level.
 
 **Fix.** `Ladder::successors` matches the stages by level first and by name first, and takes the match that keeps the most and the lowest former levels. By level alone, a ladder whose stages are each raised to the next one's level would lose its lowest.
-What was told of a stage follows that stage if another takes its name.
+What was told of a stage is forgotten if another takes its name (bug 1980).
 
 **Test.** `test_a_missed_crest_is_told_though_a_name_moves_down_a_stage` in `interop/test_missed_floods_and_new_settings.py`.

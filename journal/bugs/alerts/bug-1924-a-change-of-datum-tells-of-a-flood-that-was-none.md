@@ -1,4 +1,4 @@
-# Bug 1924: after a change of datum, lowered stages cause notices for the past (open)
+# Bug 1924: after a change of datum, lowered stages cause notices for the past
 
 **Found by** an independent test of the fix of bug 1853.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Watcher::earlier` holds the old readings against the old datum's present stages. Its alerts do not pass `was_ever_due`, as the others do.
 
-**A fix to try.** Keep the time from which the old datum's stages held, and leave out earlier alerts.
+**Fix.** `Thresholds` keeps the lowest stages of earlier datums, instead of dropping them at the change. A flood on an earlier datum is told only if the stages of its time would have warned of it. The rule that the rest of a due flood is due too is shared with the present datum.
 
-**Test.** `test_known_issue_a_new_datum_causes_no_notice_for_the_past`.
+**Test.** `test_a_new_datum_causes_no_notice_for_the_past`.

@@ -6,6 +6,6 @@
 
 **Cause.** In `notices/teller.rs`, the match by name and the match by level tie, and `Ladder::successors` takes the one by level. `Teller::new` then writes the new stage's name into what was said, so the ledger holds a notice that nobody got.
 
-**Fix.** Open. Let the match by name win a tie. Where another stage has taken a name, forget what was said instead of moving it: a notice too many costs less.
+**Fix.** The match by name wins a tie. Where another stage has taken a name, what was said under it is forgotten instead of moved: a notice too many costs less.
 
-**Test.** `test_known_issue_a_graver_stage_is_told_at_a_lowered_stages_level` in `interop/test_edits_during_a_flood.py`.
+**Test.** `test_a_graver_stage_is_told_at_a_lowered_stages_level` in `interop/test_edits_during_a_flood.py`.

@@ -7,6 +7,8 @@ residents.md says that new stages raise no alert for the past, except of a flood
 
 **Cause.** `Given::configure` in `alerts/given.rs` takes all that follows the last alert's reading for untold. The former settings had judged those readings, and had nothing to say. By the code, that reaches back to the warning's last renewal.
 
-**Fix.** Open. Begin the untold time after the newest reading that the former settings judged without a gap.
+**Fix.** At an edit, `Thresholds` notes the levels between which the standing warning held by the former stages. A change of stage between those levels, from before the edit, is not due, since the former settings would have said nothing. To begin the untold time at the newest judged reading would take a save for each reading, since the state is saved only with an alert.
 
-**Test.** `test_known_issue_an_added_stage_raises_no_alert_for_a_watched_crest` in `interop/test_edits_during_a_flood.py`.
+**Left.** A later, missed flood passes for part of the standing one if the lowest stage was also lowered, and the river rose slowly to a crest between those levels.
+
+**Test.** `test_an_added_stage_raises_no_alert_for_a_watched_crest` in `interop/test_edits_during_a_flood.py`.

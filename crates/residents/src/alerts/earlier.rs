@@ -7,15 +7,17 @@ use basin_archive::Archive;
 use basin_reading::Epoch;
 
 use super::common::{Common, outcomes};
+use super::given::Given;
 use super::message::{Alert, Settings};
 use crate::evidence::Evidence;
 use crate::notices::Teller;
 
-/// Shows the teller those readings from this epoch on. Returns the alerts that changed the stage, oldest first.
+/// Shows the teller those readings from this epoch on. Returns the changes of stage that were due, oldest first.
 pub fn walk_earlier_datums(
     present: &Settings,
     archive: &Archive,
     from: Epoch,
+    given: &Given,
     teller: &mut Teller,
 ) -> Vec<Alert> {
     let (end, mut changes) = (present.place.stage_epochs(archive).start, Vec::new());
@@ -36,7 +38,7 @@ pub fn walk_earlier_datums(
         };
         let mut common = Common::from_before(&settings, archive, first);
         teller.on_another_datum(duty, |it| common.read_up_to(&settings, archive, last, Some(it)));
-        changes.extend(common.changes().cloned());
+        changes.extend(given.due_changes_on(&public.datum, &common).cloned());
     }
     changes
 }

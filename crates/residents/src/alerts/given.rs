@@ -13,7 +13,7 @@
 
 use std::collections::VecDeque;
 
-use basin_reading::Epoch;
+use basin_reading::{Datum, Epoch};
 use serde::{Deserialize, Serialize};
 
 use super::common::Common;
@@ -81,10 +81,9 @@ impl Given {
     pub fn configure(&mut self, settings: &Settings, now_ms: u64) {
         let digest = settings.digest();
         let since = |(old, since_ms)| if old == digest { now_ms.min(since_ms) } else { now_ms };
-        let untold_ms = self.alerts.back().map_or(0, |it| it.reading.time_ms.saturating_add(1));
         let has_changed = self.settings.as_ref().is_some_and(|it| it.0 != digest);
         let since_ms = self.settings.take().map_or(0, since);
-        self.thresholds.configure(settings, since_ms, has_changed.then_some(untold_ms));
+        self.thresholds.configure(settings, since_ms, has_changed, self.alerts.back());
         self.settings = Some((digest, since_ms));
     }
 
@@ -129,17 +128,22 @@ impl Given {
             || self.thresholds.were_passed_by(common)
     }
 
-    /// The common changes of stage that were due. Once a flood is, so is the rest of it.
+    /// The common changes of stage that were due.
     pub(super) fn due_changes<'a>(
         &self,
         common: &'a Common,
         new_datum_ms: Option<u64>,
     ) -> impl Iterator<Item = &'a Alert> {
-        let mut is_due = false;
-        common.changes().filter(move |it| {
-            is_due = is_due && !it.begins_a_flood || self.was_ever_due(it, new_datum_ms);
-            is_due
-        })
+        changes_from(common, move |it| self.was_ever_due(it, new_datum_ms))
+    }
+
+    /// The same for the changes on an earlier datum.
+    pub(super) fn due_changes_on<'a>(
+        &self,
+        datum: &Option<Datum>,
+        common: &'a Common,
+    ) -> impl Iterator<Item = &'a Alert> {
+        changes_from(common, move |it| self.thresholds.were_passed_on(datum, it))
     }
 
     /// Where the common alerts that lead on from the last message begin.
@@ -311,6 +315,15 @@ impl Given {
         all.dedup();
         all.into_iter().cloned().collect()
     }
+}
+
+/// The changes of stage that are due. Once a flood is, so is the rest of it.
+fn changes_from(common: &Common, was_due: impl Fn(&Alert) -> bool) -> impl Iterator<Item = &Alert> {
+    let mut is_due = false;
+    common.changes().filter(move |it| {
+        is_due = is_due && !it.begins_a_flood || was_due(it);
+        is_due
+    })
 }
 
 fn severity(stage: Option<&Stage>) -> Option<Severity> {

@@ -233,7 +233,7 @@ impl Watcher {
         let common = self.common.get_or_insert_with(|| {
             (self.derived_ms, self.changed) = (uptime_ms, None);
             if let Some(teller) = teller {
-                self.earlier = walk_earlier_datums(settings, archive, from, teller);
+                self.earlier = walk_earlier_datums(settings, archive, from, given, teller);
             }
             Common::from_before(settings, archive, from)
         });

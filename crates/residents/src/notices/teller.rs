@@ -57,7 +57,7 @@ impl Ladder {
     /// The place's stage that stands for each of its own, by its own names.
     ///
     /// A stage keeps its name or its level. If names have moved along the ladder, the match that keeps the most
-    /// and the lowest levels counts, since a crest goes untold at a level that is lost.
+    /// and the lowest levels counts, since a crest goes untold at a level that is lost. The names win a tie.
     fn successors<'a>(&self, place: &'a Place) -> BTreeMap<&str, &'a Stage> {
         let matched = |passes: [bool; 2]| {
             let mut found = BTreeMap::<&str, &Stage>::new();
@@ -75,7 +75,7 @@ impl Ladder {
             }
             found
         };
-        std::cmp::max_by_key(matched([true, false]), matched([false, true]), |found| {
+        std::cmp::max_by_key(matched([false, true]), matched([true, false]), |found| {
             (found.len(), Reverse(found.keys().map(|it| self.levels_mm[*it]).min()))
         })
     }
@@ -131,12 +131,14 @@ impl Teller {
                 (ledger.former, ledger.new_datum_ms) = (None, Some(now_ms))
             }
             Some(old) => {
-                // What was told of a stage does not hold for another that has taken its name.
+                // What was told of a stage does not hold for another that has taken its name, and is forgotten below.
                 let successors = old.successors(place);
                 for Turn { said, held, .. } in &mut ledger.turns {
                     let names = said.iter_mut().map(|it| &mut it.name).chain(held);
                     for name in names.filter(|it| ladder.levels_mm.contains_key(*it)) {
-                        successors.get(name.as_str()).inspect(|it| name.clone_from(&it.name));
+                        if successors.get(name.as_str()).is_some_and(|it| it.name != *name) {
+                            name.clear();
+                        }
                     }
                 }
                 if let Some(from_ms) = ledger.ladder_from_ms.take() {
