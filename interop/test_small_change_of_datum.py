@@ -92,6 +92,5 @@ def test_a_stream_names_a_new_datum(tmp_path: Path, zero_mm: int, lies: bool) ->
     demand_the_datums(tmp_path, zero_mm, lies=lies)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongDatumError, reason="only a leap of 10 m is doubted")
-def test_known_issue_a_stream_proves_a_small_change_of_datum(tmp_path: Path) -> None:
+def test_a_stream_proves_a_small_change_of_datum(tmp_path: Path) -> None:
     demand_the_datums(tmp_path, 3000, lies=True)

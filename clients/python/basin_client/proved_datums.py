@@ -19,6 +19,8 @@ from .source import Deadline, Source
 
 # No river moves so far between two readings, but a change of datum does.
 LEAP_MM = 10_000
+# A river seldom moves so far, so it is worth a question to the witnesses.
+STEP_MM = 20
 # A calibration's first reading can come before its voucher.
 VOUCHER_WAIT_S = 6.0
 RETRY_S = 0.5
@@ -29,6 +31,8 @@ class ProvedDatums:
         self._reach, self._key, self._sources = reach, key, sources
         self._voucher: Voucher | None = None
         self._named: int | None = None
+        # At the last question, a witness knew a later roster than the voucher's.
+        self._is_outdated = False
         # The fields of earlier rosters, by the hashes of their texts.
         self._rosters: dict[str, dict[str, str]] = {}
 
@@ -52,10 +56,12 @@ class ProvedDatums:
         Without any voucher it takes the source's word. Raises `Unavailable` if the voucher that the
         reading needs does not come.
         """
-        has_leapt = any(abs(it.level_mm - reading.level_mm) > LEAP_MM for it in others)
+        step_mm = max((abs(it.level_mm - reading.level_mm) for it in others), default=0)
+        has_leapt, has_moved = step_mm > LEAP_MM, step_mm > STEP_MM
         deadline, is_the_last, has_asked = Deadline(VOUCHER_WAIT_S), False, False
         # Unless the voucher at hand has named the reading before, a calibration may have passed.
-        if self._named != reading.epoch - 1:
+        is_dated = self._voucher is not None and reading.epoch < self._voucher.from_epoch
+        if self._named != reading.epoch - 1 or (has_moved and not is_dated):
             is_the_last, has_asked = self._renew(), True
         self._named = reading.epoch
         while True:
@@ -67,7 +73,9 @@ class ProvedDatums:
                 agrees = [it.datum == voucher.datum for it in since]
                 is_undisputed = all(agrees) or (any(agrees) and deadline.has_passed())
                 is_proved = is_the_last or reading.epoch < voucher.from_epoch
-                if is_proved or (is_undisputed and not has_leapt):
+                # One lying witness can claim a later roster, so that only delays a reading.
+                is_awaited = has_moved and self._is_outdated and not deadline.has_passed()
+                if is_proved or (is_undisputed and not has_leapt and not is_awaited):
                     return reading._replace(datum=voucher.datum)
             elif has_asked:
                 return reading
@@ -87,11 +95,17 @@ class ProvedDatums:
 
         with contextlib.suppress(Unavailable):
             first = self._take(self._sources.ask(fetch, lambda: True))
-            if is_in_force(self._reach, self._sources, first):
+            if self._is_in_force(first):
                 return True
             newest = self._take(self._sources.ask(fetch))
-            return newest is not first and is_in_force(self._reach, self._sources, newest)
+            return newest is not first and self._is_in_force(newest)
         return False
+
+    def _is_in_force(self, voucher: Voucher) -> bool:
+        later: list[int] = []
+        is_confirmed = is_in_force(self._reach, self._sources, voucher, later.append)
+        self._is_outdated = bool(later)
+        return is_confirmed
 
     def _take(self, offered: list[Voucher]) -> Voucher:
         held = [self._voucher] if self._voucher else []

@@ -84,8 +84,13 @@ def _genuine(voucher: Voucher, entry: Json) -> Iterator[tuple[tuple[int, str], i
         yield (epoch, name), level_mm
 
 
-def is_in_force(reach: str, sources: Sources, voucher: Voucher) -> bool:
-    """Whether so many witnesses know no later roster that one of them is honest."""
+def is_in_force(
+    reach: str, sources: Sources, voucher: Voucher, on_later: Callable[[int], None] = lambda _: None
+) -> bool:
+    """Whether so many witnesses know no later roster that one of them is honest.
+
+    `on_later` gets the position of each later roster that a witness claims.
+    """
     nonce, own = secrets.token_bytes(32), voucher.recovery << 32 | voucher.generation
     keys = {it.public_bytes_raw().hex(): it for it in voucher.witnesses}
     needed, confirming = (len(keys) + 1) // 3 + 1, set()
@@ -104,6 +109,8 @@ def is_in_force(reach: str, sources: Sources, voucher: Voucher) -> bool:
                 keys[it["witness"]].verify(base64.b64decode(it["signature"]), text.encode())
                 if it["generation"] <= own:
                     confirming.add(it["witness"])
+                else:
+                    on_later(it["generation"])
 
     with contextlib.suppress(Unavailable):
         sources.ask(ask, lambda: len(confirming) >= needed)

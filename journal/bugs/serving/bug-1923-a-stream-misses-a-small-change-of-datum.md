@@ -1,4 +1,4 @@
-# Bug 1923: a Python stream gives a reading on the old datum, though it has an honest source (open)
+# Bug 1923: a Python stream gives a reading on the old datum, though it has an honest source
 
 **Found by** an independent test of the fix of bug 1852.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `ProvedDatums.name` asks nobody while the epochs follow each other, the level moves by 10 m at most, and the copies at hand agree with the old voucher. The honest copy comes after the reading was given. The client's README says that `stream` proves the datum by the witnesses' word, and bug 1852 leaves open only a client with no honest source.
 
-**A fix to try.** Renew the voucher after a far smaller step, such as the tolerance, or for every reading. One round trip took about 10 ms on one machine.
+**Fix.** The stream asks the witnesses whenever the level moves by over 20 mm. If one then knows a later roster, it waits up to 6 s for the voucher. A lying witness can so delay each such reading by that long. To ask for every reading would cost a long replay a round trip for each, and was not built.
 
-**Test.** `test_known_issue_a_stream_proves_a_small_change_of_datum`.
+**Left.** Beside a faster lying source, a change of datum that moves the level by 20 mm or less still gives one reading under the old name.
+
+**Test.** `test_a_stream_proves_a_small_change_of_datum`.
