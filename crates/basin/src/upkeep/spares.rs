@@ -22,14 +22,34 @@ use super::shortest_period;
 
 /// A witness that is away is asked again after so many.
 const PAUSE_PERIODS: u32 = 12;
+/// A removal waits for so many tries, a period apart. It cannot wait for ever, or a dead witness could not be removed.
+const TRIES: u32 = 4;
+
+/// How the copying from one witness stands.
+#[derive(Clone, Copy, Default)]
+struct Asked {
+    failures: u32,
+    /// It gave all that it has.
+    is_done: bool,
+}
+
+impl Asked {
+    fn note(&mut self, is_done: bool) {
+        (self.is_done, self.failures) = (is_done, self.failures.saturating_add((!is_done).into()));
+    }
+
+    fn holds_up_a_removal(&self) -> bool {
+        !self.is_done && self.failures < TRIES
+    }
+}
 
 /// One reach's copying, for the start or for a removal.
 struct Round {
     archive: Archive,
     occasion: Option<u64>,
     copying: Copying,
-    /// The witnesses that have been asked, and whether each gave all that it has.
-    asked: BTreeMap<NodeKey, bool>,
+    /// The witnesses that have been asked.
+    asked: BTreeMap<NodeKey, Asked>,
     /// So many are to be asked.
     witnesses: usize,
 }
@@ -83,7 +103,10 @@ pub async fn run(client: &Client, upkeep: &Upkeep) -> Infallible {
             round.asked.retain(|key, _| listed.contains_key(key));
             round.witnesses = listed.len();
             for witness in listed.into_values().filter(|it| !busy.contains(&it.key)) {
-                if round.asked.get(&witness.key).is_none_or(|is_done| !is_done && periods == 0) {
+                let is_due = |it: &Asked| {
+                    (is_awaited && it.holds_up_a_removal()) || (!it.is_done && periods == 0)
+                };
+                if round.asked.get(&witness.key).is_none_or(is_due) {
                     let (copying, address) = (round.copying.clone(), witness.http.clone());
                     let (occasion, rosters) = (round.occasion, rosters.clone());
                     errands.entry(witness.key).or_default().push(Errand {
@@ -110,13 +133,13 @@ impl Round {
     }
 
     fn note(&mut self, witness: NodeKey, is_done: bool) {
-        self.asked.insert(witness, is_done);
+        self.asked.entry(witness).or_default().note(is_done);
         self.note_if_over();
     }
 
-    /// A witness that has failed counts too, or a dead one could not be removed.
     fn note_if_over(&self) {
-        let over = self.occasion.filter(|_| self.asked.len() >= self.witnesses);
+        let finished = self.asked.values().filter(|it| !it.holds_up_a_removal()).count();
+        let over = self.occasion.filter(|_| finished >= self.witnesses);
         over.into_iter().for_each(|it| self.archive.note_copied_for(it));
     }
 }
@@ -137,4 +160,20 @@ async fn ask(client: &Client, errands: Vec<Errand>) -> Results {
         }
     }
     results
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Asked;
+
+    #[test]
+    fn a_failed_copy_holds_up_a_removal_until_it_succeeds_or_has_failed_four_times() {
+        let holds_up = |results: &[bool]| {
+            let mut asked = Asked::default();
+            results.iter().for_each(|it| asked.note(*it));
+            asked.holds_up_a_removal()
+        };
+        assert!(holds_up(&[false]) && holds_up(&[false; 3]));
+        assert!(!holds_up(&[true]) && !holds_up(&[false, true]) && !holds_up(&[false; 4]));
+    }
 }
