@@ -14,7 +14,7 @@ def river_mm(seconds: int) -> float:
     return 2000 - 1000 * math.cos(math.pi * min(1, max(0, seconds / 7200 - 1)))
 
 
-def error_mm(tmp_path: Path, lag_s: int, hours: int) -> int | None:
+def error_mm(tmp_path: Path, lag_s: int, hours: int, gap_h: range = range(0)) -> int | None:
     """All gauges stand on one zero. The river falls again after six hours."""
     with commissioned(tmp_path) as basin:
         seated = ["r01-s01", "r01-s02", "r01-s03"]
@@ -26,6 +26,8 @@ def error_mm(tmp_path: Path, lag_s: int, hours: int) -> int | None:
             record.write("time_ms,station,raw_mm\n")
             for name, late_s in (dict.fromkeys(seated, 0) | {"r01-s31": lag_s}).items():
                 for seconds in range(0, hours * 3600, 60):
+                    if name not in seated and seconds // 3600 in gap_h:
+                        continue
                     level_mm = river_mm(6 * 3600 - abs(seconds - late_s - 6 * 3600))
                     stage_mm = round(level_mm + noise.gauss(0, 4))
                     record.write(f"{(1_790_000_000 + seconds) * 1000},{name},{stage_mm}\n")
@@ -44,3 +46,7 @@ def test_a_whole_flood_gives_the_true_table(tmp_path, lag_s):
 
 def test_a_rise_gives_no_table_of_a_gauge_with_a_lag(tmp_path):
     assert error_mm(tmp_path, lag_s=600, hours=6) is None
+
+
+def test_a_fall_within_a_gap_gives_no_table(tmp_path):
+    assert error_mm(tmp_path, lag_s=600, hours=12, gap_h=range(6, 11)) is None

@@ -189,3 +189,13 @@ def test_a_station_that_has_left_serves_its_history_after_the_upgrade(tmp_path) 
     for name in ["format-11", "rosters"]:
         (leaver / "data/r01/archive" / name).unlink()
     assert status_alone() == HTTPStatus.OK
+
+
+def test_a_restore_that_added_no_reading_leaves_no_doubt(nodes: Path) -> None:
+    backup = back_up(nodes / "w1")
+    backup.write_bytes(backup.read_bytes()[:300])
+    with pytest.raises(subprocess.CalledProcessError):
+        restore(backup, nodes / "w2")
+    assert list((nodes / "w2").rglob("unproved-restore"))
+    with alone("witness", nodes / "w2"):
+        assert not list((nodes / "w2").rglob("unproved-restore"))

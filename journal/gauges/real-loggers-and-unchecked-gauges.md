@@ -34,6 +34,14 @@ An upgraded station is known by the format of its data directory. Earlier releas
 
 Seeded tests draw loggers' habits, and compare each row with the same file read as a recording. They found three more lines that passed for headers. A torn header that runs into a row is now known by the row's Unix time. Two rows that run together and end in both columns' names still look like a new header.
 
+## A line that names a column
+
+| Option | Result |
+|---|---|
+| Judge the line by its looks | Built twice. Each guess overlooked a header or silenced a logger (bugs 1641, 1885, 1982 and 1983) |
+| Let every such line that is no sound row end the header above | Rejected: it gives no false level, but one power cut silences a station until the next header |
+| **Let it end the header above, unless the lines around it show that it is none** | Chosen. Doubt costs reports. The evidence is the header above and the next row, and traces.md lists it |
+
 ## A time that goes backwards
 
 Either the earlier rows or the new one is wrong. To leave out the new one would let one row that is dated next year block all that follow. To keep both would bring the rows of a fast clock due an hour later, as fresh. So the new row voids those dated after it, and a wrong one costs the time until the next row.

@@ -164,6 +164,9 @@ impl Archive {
             tracing::warn!(reach = %self.reach(), "the history has lost its rosters, and is served once peers have answered");
             self.keeping().is_in_doubt.store(true, SeqCst);
             self.mark();
+        } else if self.has_an_unproved_restore().unwrap_or(false) {
+            // That restore added no reading, and peers give each with its rosters.
+            self.forget_the_restore();
         }
     }
 
@@ -181,10 +184,13 @@ impl Archive {
     fn save_the_trust(&self) {
         self.keep_rosters();
         let held = lock(&self.keeping().saved).clone();
-        if held.is_some()
-            && self.all_amendments().is_none_or(|all| Some(all) == held)
-            && let Err(error) = self.set_unproved_restore(false)
-        {
+        if held.is_some() && self.all_amendments().is_none_or(|all| Some(all) == held) {
+            self.forget_the_restore();
+        }
+    }
+
+    fn forget_the_restore(&self) {
+        if let Err(error) = self.set_unproved_restore(false) {
             tracing::warn!(%error, "cannot note that the restored history has its rosters");
         }
     }

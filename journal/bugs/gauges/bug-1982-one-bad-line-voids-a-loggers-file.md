@@ -15,6 +15,6 @@ traces.md says that a bad row costs that row alone, and that a torn copy of the 
 
 **Cause.** `has_a_row` in `sensor/logger/headers.rs` counts only numbers before the name, and only a sound row after a torn header. The line becomes a header that lacks a column.
 
-**Fix.** Open. Take a line that names only one column for a row if it has a cell that is or ends in a Unix time near those above, or has the same cells in the named places as the rows above.
+**Fix.** A line with one name is no header if the next row disproves it: the line has a Unix time near that row's, the row has a name in the same place, or the line has a number and puts `seconds` where the row has no time. Without such evidence it still voids the rows below.
 
-**Test.** `test_known_issue_a_bad_row_with_a_name_costs_no_later_row` in `interop/test_loggers_lines_like_headers.py`.
+**Test.** `test_a_bad_row_with_a_name_costs_no_later_row` in `interop/test_loggers_lines_like_headers.py`, and `two_torn_headers_and_a_bad_row_cost_no_later_row` in `sensor/logger/habit_tests.rs`.

@@ -9,6 +9,8 @@
 
 **Cause.** In `sensor/logger/headers.rs`, the first line is taken whole for the new header, so its columns are shifted by one. The second passes for a line of units, which may now follow an empty line.
 
-**Fix.** Open. Cut a torn copy off a new header's start. Take a line for units only if it is as wide as its header.
+**Fix.** A torn copy is cut off a new header's start. A line gives units only if it has millimetres or nothing in the level's place. To compare widths would have let `seconds,temp,volts` pass. A comment that names both columns in other places voids the rows below it.
 
-**Test.** `test_known_issue_a_new_header_after_a_copy_gives_no_false_level` in `interop/test_loggers_lines_like_headers.py`.
+**Still open.** A header without levels that has a number for a name can look like a row, as `time,seconds,1` does. A torn copy that runs into a first column of another name, as in `seconds,levtime,level_mm`, looks like a sound header.
+
+**Test.** `test_a_new_header_after_a_copy_gives_no_false_level` in `interop/test_loggers_lines_like_headers.py`. `no_torn_or_repeated_header_hides_a_new_one` in `sensor/logger/habit_tests.rs` tries every tear.

@@ -6,6 +6,6 @@
 
 **Cause.** `Series::turn_mm` in `operate/calibrate/series.rs` counts a fall between two samples that are hours apart. No sample lies on that fall, so it shows nothing of the lag.
 
-**Fix.** Open. Count rises and falls only within stretches that have no gap over `MAX_GAP_MS`.
+**Fix.** Rises and falls count only within stretches that have no gap over `MAX_GAP_MS`.
 
-**Test.** None. In `interop/test_fit_of_a_rise.py`, leave out the newcomer's rows from hour 6 to hour 11.
+**Test.** `test_a_fall_within_a_gap_gives_no_table` in `interop/test_fit_of_a_rise.py`.

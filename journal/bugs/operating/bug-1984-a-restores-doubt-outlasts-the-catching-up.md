@@ -8,6 +8,8 @@ restore-a-witness.md says that the doubt ends once the others have answered.
 
 **Cause.** `doubt_its_rosters` in `archive/src/kept_rosters.rs` does nothing for an archive without readings, and `trust_its_rosters` deletes the file only if there was a doubt. By the code, the next start among peers deletes it.
 
-**Fix.** Open. Delete the file at the start if the archive has no reading. Have `basin backup check` name a backup that lacks rosters.
+**Fix.** A server that starts without a reading deletes the file.
 
-**Test.** None. Cut a backup to 300 bytes, restore it, start the witness among its peers, and back it up.
+**Still open.** `basin backup check` does not say that a backup lacks rosters.
+
+**Test.** `test_a_restore_that_added_no_reading_leaves_no_doubt` in `interop/test_lost_rosters.py`.

@@ -23,13 +23,16 @@ impl Series {
         &self.0
     }
 
-    /// The lesser of its greatest rise and its greatest fall.
+    /// The lesser of its greatest rise and its greatest fall. What happens in a gap shows nothing of a lag.
     pub fn turn_mm(&self) -> u32 {
-        let (mut lowest, mut highest, mut rise_mm, mut fall_mm) = (i32::MAX, i32::MIN, 0, 0);
-        for &(_, mm) in &self.0 {
-            (lowest, highest) = (lowest.min(mm), highest.max(mm));
-            (rise_mm, fall_mm) =
-                (mm.abs_diff(lowest).max(rise_mm), mm.abs_diff(highest).max(fall_mm));
+        let (mut rise_mm, mut fall_mm) = (0, 0);
+        for stretch in self.0.chunk_by(|a, b| b.0 - a.0 <= MAX_GAP_MS) {
+            let (mut lowest, mut highest) = (i32::MAX, i32::MIN);
+            for &(_, mm) in stretch {
+                (lowest, highest) = (lowest.min(mm), highest.max(mm));
+                (rise_mm, fall_mm) =
+                    (mm.abs_diff(lowest).max(rise_mm), mm.abs_diff(highest).max(fall_mm));
+            }
         }
         rise_mm.min(fall_mm)
     }

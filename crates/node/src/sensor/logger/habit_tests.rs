@@ -152,3 +152,44 @@ fn the_rows_below_tell_new_first_columns_from_a_torn_row() {
         assert_eq!(read(&text).unwrap().0.level_mm(i64::MAX), Some(995), "{text}");
     }
 }
+
+/// After a row of 990 mm below the usual header. `T` stands for the first digits of a Unix time.
+fn level_after(lines: &str) -> Option<i32> {
+    let text = format!("{HEADER}T00,990,12\n{lines}\n").replace('T', &(START_S / 100).to_string());
+    read(&text).unwrap().0.level_mm(i64::MAX)
+}
+
+#[test]
+fn no_torn_or_repeated_header_hides_a_new_one() {
+    let torn = (0..=HEADER.len()).map(|at| HEADER[..at].to_owned());
+    for before in torn.flat_map(|it| ["", "\n", "\0\0"].map(|then| it.clone() + then)) {
+        for (new, level_mm) in [
+            ("seconds,level_mm,extra,temp\nT60,995,12,17", 995),
+            ("seconds,temp,level_mm\nT60,17,995", 995),
+            ("level_mm,seconds\n995,T60", 995),
+            ("seconds,temp\nT60,17", 990),
+            ("seconds,rain_mm,extra,unit\nT60,17,12,V", 990),
+            ("\n#seconds,temp,level_mm\nT60,17,995", 990),
+        ] {
+            let lines = format!("{before}{new}");
+            // This is also a whole header that has `seconds` twice.
+            let is_void = lines.replace('\0', "").starts_with("seconds,level_mm,seconds\n");
+            assert_eq!(
+                level_after(&lines),
+                Some(if is_void { 990 } else { level_mm }),
+                "{lines:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn two_torn_headers_and_a_bad_row_cost_no_later_row() {
+    for seed in 0..300 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let [first, second] = [16, 16].map(|end| &HEADER[..below(rng, end)]);
+        let row = ["T30,ERR,12", "T30,992,12", "T30,992,12,V,restart"][below(rng, 3)];
+        let lines = format!("{first}{second}{row}\nT60,995,12");
+        assert_eq!(level_after(&lines), Some(995), "{lines}");
+    }
+}

@@ -138,7 +138,8 @@ fn each_row_is_read_by_the_header_above_it() {
         ("T05,34seconds,level_mm,volts\nT10,3412,12", 3412),
         ("T05,seconds,level_mm,volts\nT10,3412,12", 3412),
         ("seconds,lev\nT10,3412,12", 3412),
-        ("# seconds,volts,level_mm\nT10,3412,12", 3412),
+        ("# seconds,level_mm,battery\nT10,3412,12", 3412),
+        ("# seconds,volts,level_mm\nT10,12,3412", 3400),
     ] {
         let text = format!("Mill\nseconds,level_mm,volts\nseconds,mm,V\nT00,3400,12\n{rest}\n");
         assert_eq!(at(&mut Site::with(&text).start(LOGGER), 10), Some(level_mm), "{rest}");
