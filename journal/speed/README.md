@@ -6,6 +6,8 @@
 
 | Entry | About |
 |---|---|
+| [a-full-link](a-full-link.md) | What a full link needs |
+| [waking-ahead](waking-ahead.md) | Waking ahead of the tick |
 | [a-flat-profile](a-flat-profile.md) | A flat profile, and a tenth off it |
 | [a-quiet-wait](a-quiet-wait.md) | A quiet wait |
 | [backlogs](backlogs.md) | Backlogs behind new readings |

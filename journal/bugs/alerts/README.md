@@ -66,3 +66,6 @@
 | [1853](bug-1853-late-crests-are-not-told.md) | The duty officer was not told of a crest in late evidence, or across a change of datum | See the entry |
 | [1854](bug-1854-relays-that-cannot-reach-each-other.md) | The cache's feed lacked a flood while the relays could not reach each other | See the entry |
 | [1859](bug-1859-a-warning-is-repeated-after-a-gap.md) | A relay without peers repeats its warning after a gap (open) | See the entry |
+| [1924](bug-1924-a-change-of-datum-tells-of-a-flood-that-was-none.md) | After a change of datum, lowered stages cause notices for the past | See the entry |
+| [1980](bug-1980-a-graver-stage-is-taken-for-told.md) | A new, graver stage is never told if it takes a lowered stage's level | See the entry |
+| [1981](bug-1981-an-added-stage-warns-of-a-past-crest.md) | An added public stage raises an alert for a crest that the relay had watched | See the entry |

@@ -31,3 +31,5 @@
 | [1204](bug-1204-jump-during-a-closing.md) | A jump of clocks during a closing destroys the key too soon | See the entry |
 | [1443](bug-1443-a-slow-station-in-touch-keeps-no-crest.md) | A slow station that is in touch keeps no crest | See the entry |
 | [1823](bug-1823-a-slow-clock-misdated-the-record.md) | A slow clock misdated a cut-off station's record | See the entry |
+| [1920](bug-1920-a-jump-of-the-clock-destroys-a-last-record.md) | A clock that jumps ahead destroys a station's last record | See the entry |
+| [1921](bug-1921-a-slow-clock-misdates-a-last-record.md) | A slow clock misdates a station's last record | See the entry |

@@ -62,3 +62,4 @@
 | [1826](bug-1826-receipts-for-an-unmounted-disk.md) | A relay signed for reports that had gone with a mounted disk | See the entry |
 | [1830](bug-1830-zeros-passed-for-a-power-cut.md) | Zeros at the end of the log of marks passed for a power cut | See the entry |
 | [1851](bug-1851-an-upgraded-station-takes-lost-rosters-for-none.md) | An upgraded station took lost rosters for none | See the entry |
+| [1971](bug-1971-a-second-stall-left-a-witness-parked.md) | A second stall of the disk left a witness parked for good | See the entry |

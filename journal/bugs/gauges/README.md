@@ -63,3 +63,6 @@
 | [1885](bug-1885-a-new-header-that-is-overlooked.md) | A logger's new header is overlooked, and another column is reported as the level | See the entry |
 | [1887](bug-1887-no-warning-if-only-the-reference-turns.md) | `calibrate fit` gives no warning if only the reference's record has a turn | See the entry |
 | [1857](bug-1857-a-wild-gauge-is-sound.md) | A gauge that was never right was signed as `sound` | See the entry |
+| [1982](bug-1982-one-bad-line-voids-a-loggers-file.md) | One bad line that names a column voids the rest of a logger's file | See the entry |
+| [1983](bug-1983-a-new-header-after-a-copy-of-the-old.md) | A new header after a copy of the old one makes another column the level | See the entry |
+| [1985](bug-1985-a-turn-within-a-gap.md) | `calibrate fit` counts a turn that lies in a gap of the station's record | See the entry |

@@ -70,3 +70,6 @@
 | [1825](bug-1825-a-gap-was-filled-without-its-reports.md) | A relay served a reading from a gap long before it had the reports | See the entry |
 | [1827](bug-1827-an-old-relay-did-not-know-a-new-one.md) | An old relay could not get reports back from a new one | See the entry |
 | [1833](bug-1833-reports-of-a-roster-without-a-voucher.md) | The reports of a roster that never got a voucher have no proof (open) | See the entry |
+| [1925](bug-1925-a-closed-reach-takes-no-leavers-record.md) | The witnesses of a closed reach take no record from a leaver | See the entry |
+| [1941](bug-1941-an-outage-parks-reaches.md) | After a day's outage, witnesses with room parked reaches (partly mended) | See the entry |
+| [1974](bug-1974-a-parked-stations-crest-waited.md) | A parked station's crest waited five minutes | See the entry |

@@ -25,3 +25,7 @@
 | [1741](bug-1741-idle-witnesses-parked-after-a-partition.md) | Idle witnesses parked after a partition | See the entry |
 | [1762](bug-1762-false-notices-cost-a-station-bytes.md) | False notices of waking cost a station bytes without limit | See the entry |
 | [1858](bug-1858-a-station-keeps-a-lost-port.md) | A station never left a UDP port that its carrier had lost | See the entry |
+| [1910](bug-1910-a-full-link-signs-nothing.md) | Witnesses whose links carry half of their packets sign almost nothing | See the entry |
+| [1950](bug-1950-a-parked-leaver-stays-silent.md) | A station that was cut off from a parked reach stays silent after its swap or the closing | See the entry |
+| [1951](bug-1951-no-knocks-after-a-late-epoch.md) | Stations stop knocking after one late epoch, which makes the next one late | See the entry |
+| [2000](bug-2000-a-closed-reach-stays-parked.md) | A reach that closed while it was parked never woke | See the entry |

@@ -78,3 +78,6 @@
 | [1743](bug-1743-a-short-blackout-stopped-the-turns.md) | A short blackout stopped the turns | See the entry |
 | [1761](bug-1761-a-witness-restarts-in-a-parked-reach.md) | A witness that restarted in a parked reach gave false advice, and forgot a flood | See the entry |
 | [1855](bug-1855-fleet-passes-beside-a-silent-relay-with-the-stages.md) | `fleet --check` passed while the only relay with a reach's stages was silent | See the entry |
+| [1972](bug-1972-stuck-reaches-turns-took-seats.md) | The turns of stuck reaches took seats from reaches that sign | See the entry |
+| [1973](bug-1973-reaches-without-a-thread-were-not-parked.md) | Reaches without a thread were not parked | See the entry |
+| [1984](bug-1984-a-restores-doubt-outlasts-the-catching-up.md) | A restore that fails before its first reading leaves its doubt on a sound witness | See the entry |

@@ -51,3 +51,7 @@
 | [1850](bug-1850-a-leap-is-served-on-the-old-datum.md) | A lying witness had a reading served 300 m off (partly open) | See the entry |
 | [1852](bug-1852-clients-take-a-sources-word-for-the-datum.md) | The Python client and `export` took a source's word for the datum (partly open) | See the entry |
 | [1856](bug-1856-a-lying-witness-keeps-a-bracket-wide.md) | A lying witness kept a relay's bracket wide | See the entry |
+| [1922](bug-1922-an-export-takes-silence-for-no-new-datum.md) | After a stall of its link, `export` writes levels on the old datum | See the entry |
+| [1923](bug-1923-a-stream-misses-a-small-change-of-datum.md) | A Python stream gives a reading on the old datum, though it has an honest source | See the entry |
+| [1940](bug-1940-a-dead-witness-was-dialled-by-every-reach.md) | Every reach dialled a dead witness, and asked all witnesses for each miss | See the entry |
+| [2010](bug-2010-one-failed-copy-lets-a-witness-leave.md) | One failed copy from the leaver let its removal go ahead | See the entry |
