@@ -3,6 +3,7 @@
 import select
 import shutil
 import socket
+import time
 from pathlib import Path
 
 from support.basin import SmallBasin, small_basin
@@ -51,8 +52,10 @@ def test_a_witness_that_stalls_holds_up_no_copying_from_the_others(tmp_path: Pat
         with socket.create_server((host, int(port))) as stalling:
             basin.start("w5")
             stalling.settimeout(60)
-            while b"/reports/held" not in (asker := stalling.accept()[0]).recv(4096):
+            deadline = time.monotonic() + 60
+            while b"/reports/" not in (asker := stalling.accept()[0]).recv(4096):
                 asker.close()
+                assert time.monotonic() < deadline, "w5 never asked w1 for its reports"
             with asker:
                 wait_for("the reports", lambda: ask(basin, "w5", leaf))
                 # The question to w1 is still open.
