@@ -225,6 +225,16 @@ fn l3_a_spike_of_three_epochs_is_worked_off_though_the_host_takes_up_to_half_of_
     }
 }
 
+/// Reaches that get no thread are parked before their stations hang up, though the spike would pass.
+#[test]
+#[should_panic(expected = "the spike parks reaches")]
+fn known_issue_a_spike_parks_nothing_while_the_host_takes_half_of_the_cores() {
+    let mut witness = Witness { cost: 0.6 * CORES / REACHES, ..Witness::new(false) };
+    assert!(witness.bears(CORES, 10));
+    witness.cost *= 1.7;
+    assert!(witness.bears(0.5 * CORES, 3), "the spike parks reaches");
+}
+
 #[test]
 fn l3_a_backlog_that_feeds_itself_is_ended_though_the_calm_load_would_fit() {
     let mut witness = Witness { dearer: 2.3, ..Witness::in_calm(false) };
