@@ -6,7 +6,7 @@ Do the quiet wait and the new parking bring that to 99.9% of the owed epochs on 
 One machine cannot answer it: the five witnesses alone have 40 cores, and on loopback a packet costs almost nothing. One group takes 16 machines of 8 cores.
 Two questions came up on the way. Do epochs go missing only because 2,500 stations share a machine, which real stations do not? That took 26 machines for a group. And what would the fourth group of run 4 have shown? That took run 5.
 
-**The answer. The target is missed: 100,080 stations had 96.0% of the owed epochs on time after the faults.** Of the nine groups of the new code that have a figure, two lost nothing. In all the others a host had taken 30 to 70% of the cores of a witness or of a machine of stations, or a witness was still parking from before.
+**The answer. The target is missed: 100,080 stations had 96.0% of the owed epochs on time after the faults.** Of the nine groups of the new code that have a figure, two lost nothing. In all the others a host had taken 25 to 70% of the cores of a witness or of a machine of stations, or a witness was still parking from before.
 **These runs do not show that the new code loses fewer epochs than the old.** The hosts' other work differs more from run to run than the builds do, and the old build also lost nothing once. What the new code saves is [measured on one machine](overload-before-and-after.md).
 
 ## The runs
@@ -24,10 +24,10 @@ scripts/bench-overload --reaches 834 --lying-reaches 417 --flooded-reaches 16 --
 | 2 | The quiet wait, waking ahead and the first form of the one rule | 10 | All | 99.2% | A machine of stations lost 60 to 72% |
 | 3 | Old | 20 | All | All | |
 | | `b6732fd0`, at the same time | 20 | All | All | |
-| 4 | `dd426566`, four groups | 10 | About 90% | 96.4% | Only lying reaches lost epochs. The machines' record was not fetched |
+| 4 | `dd426566`, four groups | 10 | About 90% | 96.4% | A machine of stations lost 55 to 64%. Only lying reaches lost epochs |
 | | | | All | All | |
 | | | | All | 82.2% | A witness lost 50 to 70% |
-| | | | No figure | No figure | We ended the run before this relay had judged its record |
+| | | | No figure | No figure | We ended the run before this relay had judged its record. It was probably the worst group: two witnesses lost 25 to 65%, and parked from the founding on |
 | 5 | `dd426566`, four groups | 20 | All | 99.8% | Two witnesses lost about 40% |
 | | | | 98.0% | 91.5% | Three witnesses lost 25 to 47%, and parked |
 | | | | All | 93.4% | Nothing. A witness had parked for its link during the founding, and [was still returning](../bugs/links/bug-2031-a-witness-stays-parked-after-a-founding.md) |
