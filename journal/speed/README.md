@@ -6,6 +6,7 @@
 
 | Entry | About |
 |---|---|
+| [overload-before-and-after](overload-before-and-after.md) | Overload, before and after |
 | [a-full-link](a-full-link.md) | What a full link needs |
 | [waking-ahead](waking-ahead.md) | Waking ahead of the tick |
 | [a-flat-profile](a-flat-profile.md) | A flat profile, and a tenth off it |

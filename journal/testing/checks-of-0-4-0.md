@@ -16,9 +16,29 @@ Eight more tried to break the fixes on real processes. They found 39 bugs, and o
 | The fixes of 1420 to 1426, and 1440 to 1443 | 1640 to 1644 |
 | The fixes of 1600 to 1603 | 1700, 1701 |
 
-**No independent test has tried** the fixes of 1620, 1621, 1640 to 1644, 1690, 1700, 1701 and 1710, nor the refusal of charters with four witnesses.
-
 Two lessons. Each guess about a logger's rows bred another bug (1304, 1420 to 1423, 1640 to 1642), until a seeded test drew loggers' habits. And a new wait in an order holds up whatever stands behind it in the list (1460 to 1464). The fix of 1463 let a list darken a reach (1621), and was undone.
+
+## The fixes beside the work on load
+
+Four more independent tests found 22 bugs on real processes. Many of them came with a fix.
+
+| Fixes tried | Bugs found |
+|---|---|
+| 1620, 1621, 1640 to 1644, 1690, 1700, 1701, 1710, and charters with four witnesses | 1880 to 1887 |
+| 1820 to 1831, and 1850 to 1859. It did not reach 1825 to 1829, 1831, or 1855 to 1857 | 1920 to 1925 |
+| The quiet wait, and waking ahead. It did not reach wrong clocks, or a real overload | 1950, 1951 |
+| 1880 to 1887 | 1980 to 1985 |
+
+**No independent test has tried** the fixes of 1920 to 1925, 1940, 1941, 1950, 1951, 1971 to 1974, 1980 to 1985, 2000 and 2010, nor the rule for a full link, nor the places under a real overload.
+
+Two second readers checked the tests that these changes altered. These demands of `crates/node/src/parking` are weaker than before, and have not been won back:
+
+- A spike that starves reaches now parks them. That has an expected failure.
+- The return after an overload takes five periods on a shared core, three after a fall in cost, and seven after overloads in a row. It took one or two.
+- No test demands 56% of the capacity in every period after a backlog, or bounds the return from one long stall of the disk.
+- A full link must carry half of its capacity and return in 30 periods, where the old model demanded 80% and nine.
+
+A leaver of a parked reach is now tested in the simulator alone. The messages `PutOff` and `AskWaited` have no safeguard.
 
 ## The judges
 
