@@ -42,4 +42,4 @@ An earlier pair of the same scenes had `2b1df502` as the new build, before starv
 ## What stands in the way
 
 A waking costs half of what it did, yet no more reaches are on time. In the first run of the earlier pair the new rule began with 31 reaches and reached 44 only after ten epochs, so it gives up at the start what it gains later. Sixteen epochs are short beside that, and no longer overload was measured. Nothing yet drops the work of an epoch that is past its deadline.
-The rule also did not stay small: `crates/node/src/parking` had about 750 lines beside its tests, and now has about 1,100.
+The rule also did not stay small: `crates/node/src/parking` had about 750 lines beside its tests, and now has about 1,250.
