@@ -20,3 +20,4 @@
 | [1711](bug-1711-a-mock-name-server-kept-its-port.md) | A mock name server kept its port from the next test | See the entry |
 | [1712](bug-1712-a-lying-witness-had-no-turn.md) | A lying witness had no turn in its scenario | Fixed |
 | [2030](bug-2030-a-mock-witness-waited-for-ever.md) | A test's stalling witness waited for ever | See the entry |
+| [2032](bug-2032-a-dams-age-was-a-second-too-high.md) | A dam's age was a second too high in a test | See the entry |
