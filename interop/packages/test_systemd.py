@@ -59,6 +59,20 @@ def booted(root):
             container.wait(PATIENCE_S)
 
 
+# It gives a level only if it can read the logger's file, and none of the station's secrets.
+GAUGE = """[sensor]
+kind = "command"
+command = ["sh", "-c", '''
+    for it in identity.key $(find data -type f) ../r01-s0?/identity.key /proc/$PPID/task/*/mem; do
+        ! (true <$it) 2>/dev/null || exit 1
+    done
+    echo $(cat level) $(date +%s)''']
+scale_mm = 1.0
+offset_mm = 0
+valid = [0.0, 9000.0]
+"""
+
+
 def start(shell, role, name):
     own = f"chown -R basin-{role}:basin /var/lib/basin/nodes/{name}"
     assert shell(f"{own}; systemctl enable --now basin-{role}@{name}") is not None
@@ -73,6 +87,10 @@ def test_every_role_runs_as_a_service_and_comes_back_after_a_kill_and_a_reboot(r
     with booted(root) as shell:
         assert shell(f"dpkg --install /basin.deb; basin init /var/lib/basin {TRIAL}")
         assert shell("cd /var/lib/basin; chgrp basin nodes; chmod g+rx . nodes") is not None
+        for name in NODES["station"]:
+            config = root / "var/lib/basin/nodes" / name / "config.toml"
+            config.write_text(config.read_text().partition("[sensor]")[0] + GAUGE)
+            config.with_name("level").write_text("1234")
         for role, names in NODES.items():
             for name in names:
                 start(shell, role, name)

@@ -17,7 +17,7 @@ use crate::files;
 /// The kind of mark that says whose a reach's directory is.
 pub const OWNER: &str = "owner";
 /// The file that marks a data directory of this build's format.
-const MARKER: &str = "format-11";
+pub const MARKER: &str = "format-11";
 
 /// Marks a new data directory with its format, and one of an earlier format, all of which this build
 /// reads. The release that wrote that could not read on. Any other is refused without being touched.

@@ -40,12 +40,14 @@ impl Home<'_> {
         data_format::mark_format(self.data_dir).map(|()| lock)
     }
 
-    /// Whether this build could use the data directory. It writes nothing.
-    pub fn check_format(&self) -> Result<()> {
+    /// Whether this build could use the data directory. It writes nothing. It gives the mark of an
+    /// earlier format, which a start would convert.
+    pub fn check_format(&self) -> Result<Option<&'static str>> {
         if saved::exists(self.data_dir)? {
-            data_format::check_format(self.data_dir).map(drop)
+            data_format::check_format(self.data_dir)
+                .map(|mark| mark.filter(|it| *it != data_format::MARKER))
         } else {
-            Ok(())
+            Ok(None)
         }
     }
 

@@ -12,7 +12,7 @@ use basin_node::config::{check_address, read_toml};
 use basin_node::files::check_claim;
 use basin_node::keys::{add_kept_rosters, load_identity, load_pin, pin_path};
 use basin_node::{
-    CharterFile, Charters, Home, SensorConfig, StationConfig, TraceFile, WitnessConfig,
+    CharterFile, Charters, Confinement, Home, SensorConfig, StationConfig, TraceFile, WitnessConfig,
 };
 use basin_protocol::roster::Rosters;
 use basin_reading::{NodeKey, ReachId};
@@ -168,6 +168,14 @@ impl Findings {
             self.notes.extend(file.and_then(|mut it| it.take_warning()));
         }
         if let SensorConfig::Command(sensor) = &config.sensor {
+            self.notes.extend(Confinement::obstacle().map(|it| format!("`sensor.command`: {it}")));
+            if Confinement::of(config, &sensor.dir).forbids_new_files() {
+                self.notes.push(
+                    "`sensor.dir`: it holds the station's secrets, so the command can make no new file \
+                     there. If it makes any, give it a directory of its own"
+                        .into(),
+                );
+            }
             self.of(
                 "sensor.command",
                 sensor.command.iter().take(1).try_for_each(|it| check_program(it, &sensor.dir)),
@@ -210,7 +218,12 @@ impl Findings {
         witness: Option<&WitnessConfig>,
     ) {
         let own = self.of("identity", load_identity(home.identity)).map(|it| it.key());
-        self.of("data_dir", check_dir(home.data_dir).and_then(|()| home.check_format()));
+        let earlier =
+            self.of("data_dir", check_dir(home.data_dir).and_then(|()| home.check_format()));
+        // The update script of an earlier release looks for "will convert it".
+        self.notes.extend(earlier.flatten().map(|it| {
+            format!("`data_dir`: it is of {it}. This program will convert it, and no earlier one can then read it")
+        }));
         for mut rosters in self.charters(key, charters).0 {
             self.of(key, home.check_charter(&rosters));
             let pin = pin_path(home.identity, rosters.charter().reach);

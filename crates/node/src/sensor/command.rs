@@ -1,13 +1,14 @@
 //! A gauge behind a program that prints a value and the time at which it was measured.
 
 use std::process::Stdio;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use rustix::process::{Pid, Signal, kill_process_group};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
 
+use super::confinement::{Allowed, Confinement};
 use super::polled::Measurement;
 use crate::config::sensor::CommandConfig;
 use crate::measurement::parse_time_ms;
@@ -19,25 +20,58 @@ const LINGER: Duration = Duration::from_millis(200);
 /// Is told a process group, and kills it when its input ends. That is when the station does, even
 /// by SIGKILL.
 const WATCHER: &str = r#"read group && { read _; kill -s KILL -- "-$group"; }"#;
+/// Becomes the program once it is given a line.
+const GATE: &str = r#"read _ && exec "$@" </dev/null"#;
 
-pub(super) async fn measure(config: &CommandConfig) -> Result<Measurement> {
-    let line = run(config).await.context("the command failed")?;
+pub(super) async fn measure(
+    config: &CommandConfig,
+    confinement: &Confinement,
+) -> Result<Measurement> {
+    let (allowed, began) = (confinement.allowed(), Instant::now());
+    let measured = measure_once(config, confinement, &allowed).await;
+    if measured.is_ok() || began.elapsed().as_millis() >= config.timeout_ms.into() {
+        return measured;
+    }
+    // A logger may have replaced its file since the rules were made.
+    match confinement.allowed() {
+        now if now == allowed => measured,
+        now => measure_once(config, confinement, &now).await,
+    }
+}
+
+async fn measure_once(
+    config: &CommandConfig,
+    confinement: &Confinement,
+    allowed: &Allowed,
+) -> Result<Measurement> {
+    let line = run(config, confinement, allowed).await.context("the command failed")?;
     let (value, time_ms) = parse(&line).context("the command printed no value and time")?;
     Ok(Measurement { level_mm: config.scale().level_mm(value)?, time_ms })
 }
 
-async fn run(config: &CommandConfig) -> Result<String> {
-    let (program, arguments) = config.command.split_first().context("it is empty")?;
-    let mut command = Command::new(program);
-    command.args(arguments).current_dir(&config.dir).process_group(0);
-    command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
+async fn run(
+    config: &CommandConfig,
+    confinement: &Confinement,
+    allowed: &Allowed,
+) -> Result<String> {
+    let mut command = Command::new("/bin/sh");
+    command.args(["-c", GATE, "cannot start"]).args(&config.command);
+    command.current_dir(&config.dir).process_group(0);
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut watcher = Command::new("/bin/sh");
     watcher.args(["-c", WATCHER]).process_group(0);
     watcher.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
     let mut watcher = watcher.spawn().context("cannot start /bin/sh to watch it")?;
-    let mut child = command.spawn().with_context(|| format!("cannot start {program}"))?;
+    let runtime = tokio::runtime::Handle::current();
+    let mut child = confinement.spawn(allowed, || {
+        let _inside = runtime.enter();
+        command.spawn().with_context(|| format!("cannot start in {}", config.dir.display()))
+    })?;
     if let Some((input, group)) = watcher.stdin.as_mut().zip(child.id()) {
         input.write_all(format!("{group}\n").as_bytes()).await.ok();
+    }
+    if let Some(mut gate) = child.stdin.take() {
+        gate.write_all(b"\n").await.ok();
     }
     let timeout = Duration::from_millis(config.timeout_ms.into());
     let result = tokio::time::timeout(timeout, finish(&mut child)).await;
@@ -135,6 +169,69 @@ mod tests {
         CommandConfig { dir: dir.into(), ..config }
     }
 
+    async fn confined(config: &CommandConfig) -> Result<String> {
+        let confinement = Confinement::in_dir(&config.dir);
+        run(config, &confinement, &confinement.allowed()).await
+    }
+
+    #[tokio::test]
+    async fn a_command_reaches_its_own_files_and_no_secret_by_any_way() {
+        let nodes = tempfile::tempdir().unwrap();
+        let dir = nodes.path().join("own");
+        let lay_out = "mkdir -p own/data own/work other; cd own
+            for it in identity.key identity.r01.pem data/share config.toml logger.csv ../other/identity.key; do
+                echo 1 >$it
+            done
+            ln identity.key hard; ln -s data soft";
+        let mut shell = Command::new("sh");
+        assert!(shell.args(["-ec", lay_out]).current_dir(&nodes).status().await.unwrap().success());
+        let held = std::fs::File::open(dir.join("data/share")).unwrap();
+        let by_its_descriptor =
+            format!("cat /proc/$PPID/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&held));
+        for allowed in [
+            "cat logger.csv config.toml",
+            "echo 2 >>logger.csv; ls",
+            "echo 2 >work/new; mv work/new work/old; cat work/old",
+        ] {
+            confined(&script(&format!("set -e; {allowed}"), &dir)).await.expect(allowed);
+        }
+        for refused in [
+            "cat identity.key",
+            "cat data/share",
+            "cat hard",
+            "cat soft/share",
+            "cat ../other/identity.key",
+            "ln data/share work/link",
+            "mv identity.key renamed",
+            "mv data work",
+            "echo 2 >identity.r01.pem",
+            "echo 2 >>config.toml",
+            &by_its_descriptor,
+            "cat /proc/$PPID/root/$PWD/identity.key",
+            "for it in /proc/$PPID/mem /proc/$PPID/task/*/mem; do true <$it && exit; done",
+        ] {
+            assert!(confined(&script(refused, &dir)).await.is_err(), "{refused}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_file_that_is_replaced_as_the_command_starts_costs_no_level() {
+        let dir = tempfile::tempdir().unwrap();
+        let [started, level] = ["started", "level"].map(|it| dir.path().join(it));
+        std::fs::write(&started, "").unwrap();
+        let config = script("echo >started; until [ -s level ]; do :; done; cat level", dir.path());
+        let logger = async {
+            while started.metadata().unwrap().len() == 0 {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+            std::fs::write(level, "3 60").unwrap();
+        };
+        let confinement = Confinement::in_dir(dir.path());
+        let both = async { tokio::join!(measure(&config, &confinement), logger).0 };
+        let measured = tokio::time::timeout(Duration::from_secs(60), both).await.unwrap();
+        assert_eq!(measured.unwrap().level_mm, 3);
+    }
+
     #[test]
     fn a_field_from_the_end_of_a_cr_lf_line_ends_no_line() {
         for printed in ["3.5\r 60\n", "3.5\r,60\r\n", "1 50\r3.5 60\r"] {
@@ -146,7 +243,8 @@ mod tests {
     async fn a_child_that_keeps_the_output_open_costs_no_level_and_is_killed() {
         let dir = tempfile::tempdir().unwrap();
         let config = script("sleep 100 & echo $!", dir.path());
-        let child = format!("/proc/{}/cwd", run(&config).await.unwrap().parse::<u32>().unwrap());
+        let child =
+            format!("/proc/{}/cwd", confined(&config).await.unwrap().parse::<u32>().unwrap());
         let has_ended = |_| {
             std::thread::sleep(Duration::from_millis(50));
             !std::path::Path::new(&child).exists()

@@ -2,6 +2,7 @@
 
 mod byte_order;
 mod command;
+mod confinement;
 mod life;
 mod logger;
 mod modbus;
@@ -17,6 +18,7 @@ use basin_reading::Epoch;
 use crate::mail::Post;
 use crate::{SensorConfig, StationConfig};
 pub use byte_order::ByteOrder;
+pub use confinement::Confinement;
 pub use modbus::ModbusGauge;
 use polled::Polled;
 pub use polled::SlowGauge;
@@ -75,7 +77,10 @@ pub(crate) fn open(config: &StationConfig) -> Result<Box<dyn Sensor>> {
         SensorConfig::Sdi12(it) => {
             Ok(Box::new(Polled::spawn(SlowGauge::sdi12(it.clone(), memory))?))
         }
-        SensorConfig::Command(it) => Ok(Box::new(Polled::spawn(SlowGauge::Command(it.clone()))?)),
+        SensorConfig::Command(it) => {
+            Confinement::obstacle().inspect(|it| tracing::warn!("{it}"));
+            Ok(Box::new(Polled::spawn(SlowGauge::command(it.clone(), config))?))
+        }
         SensorConfig::Modbus(it) => {
             let order = ByteOrder::of(it, config).saving();
             let gauge = ModbusGauge::new(it.clone(), memory).checking(order);

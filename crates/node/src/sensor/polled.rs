@@ -12,7 +12,8 @@ use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::life::Life;
-use super::{MAX_AHEAD_MS, Reply, Sensor, TOO_OLD, command, sdi12};
+use super::{Confinement, MAX_AHEAD_MS, Reply, Sensor, TOO_OLD, command, sdi12};
+use crate::StationConfig;
 use crate::clock::now_ms;
 use crate::config::sensor::{CommandConfig, Sdi12Config};
 
@@ -34,13 +35,18 @@ impl Measurement {
 pub enum SlowGauge {
     /// With its port, once that is open.
     Sdi12(Sdi12Config, Option<sdi12::Port>, Box<Life<Vec<f64>>>),
-    Command(CommandConfig),
+    Command(CommandConfig, Confinement),
 }
 
 impl SlowGauge {
     pub fn sdi12(config: Sdi12Config, memory: Option<&Path>) -> Self {
         let life = Life::without_counter(config.max_age_s, memory);
         Self::Sdi12(config, None, life.into())
+    }
+
+    pub fn command(config: CommandConfig, station: &StationConfig) -> Self {
+        let confinement = Confinement::of(station, &config.dir);
+        Self::Command(config, confinement)
     }
 
     /// Measures once. Needs a Tokio runtime.
@@ -52,13 +58,13 @@ impl SlowGauge {
     async fn measure(&mut self) -> Result<Measurement> {
         match self {
             Self::Sdi12(config, port, life) => sdi12::measure(config, port, life).await,
-            Self::Command(config) => command::measure(config).await,
+            Self::Command(config, confinement) => command::measure(config, confinement).await,
         }
     }
 
     fn pace(&self) -> (Duration, u32) {
         let (Self::Sdi12(Sdi12Config { every_ms, max_age_s, .. }, ..)
-        | Self::Command(CommandConfig { every_ms, max_age_s, .. })) = *self;
+        | Self::Command(CommandConfig { every_ms, max_age_s, .. }, _)) = *self;
         (Duration::from_millis(every_ms.into()), max_age_s)
     }
 }
