@@ -1,7 +1,7 @@
 //! Who has lately been told by `basin may-restart` that it may, so that two who ask at once hear of each other.
 //!
-//! Anybody can make such a claim, and all that it can bring about is a "not now". Only members' names are
-//! kept, so no flood pushes a true claim out.
+//! Anybody can make such a claim, and all that it can bring about is a wait for one's turn. Only members'
+//! names are kept, so no flood pushes a true claim out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};

@@ -6,6 +6,7 @@
 
 mod ask;
 pub mod charters;
+mod claims;
 mod closed;
 mod page;
 mod quorum;
@@ -27,6 +28,7 @@ use self::charters::Found;
 use self::closed::Ended;
 use self::relays::Relays;
 pub use self::view::ReachView;
+pub use self::words::{may_await_stations, takes_stations_for_lost};
 use crate::shared::missing_reaches::warn_of_missing_reaches;
 use crate::shared::reported;
 use crate::shared::system::{note, now_ms, say};

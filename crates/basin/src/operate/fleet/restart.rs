@@ -1,23 +1,21 @@
 //! `basin may-restart`: whether stations or witnesses can be spared now.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use basin_api::client::Client;
-use basin_node::RESTARTS_PATH;
 use basin_protocol::health::State;
 use basin_protocol::roster::Rosters;
 use basin_reading::{Epoch, Roster};
-use futures_util::future::join_all;
+use rand::random;
 use tokio::time::{Instant, sleep};
 
 use super::charters::Found;
+use super::claims::Claims;
 use super::view::{ReachView, WitnessView};
 use super::{quorum, survey, words};
-use crate::shared::source::REQUEST_TIMEOUT;
-use crate::shared::system::{now_ms, say};
+use crate::shared::system::{note, now_ms, say};
 
 /// `EX_TEMPFAIL` of `sysexits.h`, so that a script can tell "ask again" from a mistake.
 pub const NOT_NOW: u8 = 75;
@@ -38,8 +36,8 @@ pub struct Args {
     /// The margin that each reach must keep meanwhile [default: 3, or as much as a small reach can]
     #[arg(long, value_name = "STATIONS")]
     keep_margin: Option<u8>,
-    // Gains an answer that nobody's false claim can hold up. Off, since it waits up to ten minutes.
-    // Turn it on where many sites ask at once (journal/operating/fleet-health.md).
+    // Gains an answer that no false claim can hold up, however well it is timed. Off, since it waits up to
+    // twelve minutes, and claims that go on lead to it anyway (journal/operating/turns-beside-claims.md).
     /// First wait for this node's turn, which no other member of its reach shares, and give way to
     /// nobody who asks at the same time
     #[arg(long)]
@@ -61,28 +59,95 @@ pub async fn run(Args { dir, names, keep_margin, in_turn }: Args) -> Result<()> 
         ensure!(is_listed, "no reach in {} has a station or witness named {name}", dir.display());
     }
     reaches.retain(|it| names.iter().any(|name| lists(it, name)));
-    if in_turn {
-        let (roster, now_ms) = (reaches[0].newest(), now_ms());
-        let turn = next_turn(roster, &names[0], roster.schedule.epoch_at(now_ms));
-        sleep(Duration::from_millis(roster.schedule.tick_ms(turn) - now_ms)).await;
-    }
-    let began = Instant::now();
-    let (views, mut objections) = new_views(&mut reaches, &names).await;
-    objections.extend(objections_beside(&views, &names, &[], keep_margin));
-    // It looks before it claims, or those that are refused would go on holding each other up.
-    for claimed in [&[], &names[..]] {
-        if objections.is_empty() {
-            let others = others_since(began, &reaches, &views, claimed).await;
-            let others =
-                Vec::from_iter(others.into_iter().filter(|it| !in_turn && !names.contains(it)));
-            objections = objections_beside(&views, &names, &others, keep_margin);
-        }
-    }
+    let mut question = Question { reaches, names: &names, keep_margin };
+    let objections = if in_turn { question.ask_in_turn().await } else { question.ask().await };
     if objections.is_empty() {
         return say(format_args!("yes: {} may restart now", words::list(&names)));
     }
     objections.iter().try_for_each(|it| say(format_args!("not now: {it}"))).ok();
     Err(NotNow.into())
+}
+
+struct Question<'a> {
+    reaches: Vec<Rosters>,
+    names: &'a [String],
+    keep_margin: Option<u8>,
+}
+
+impl Question<'_> {
+    fn period(&self) -> Duration {
+        Duration::from_millis(
+            self.reaches.iter().map(|it| it.schedule().period_ms).max().unwrap_or(0),
+        )
+    }
+
+    fn objections(&self, views: &[ReachView], others: &[String]) -> Vec<String> {
+        let others = Vec::from_iter(others.iter().filter(|it| !self.names.contains(it)).cloned());
+        objections_beside(views, self.names, &others, self.keep_margin)
+    }
+
+    /// Gives way to whoever claims a restart meanwhile, and returns the objections.
+    async fn ask(&mut self) -> Vec<String> {
+        let began = Instant::now();
+        let (views, mut objections) = new_views(&mut self.reaches, self.names).await;
+        objections.extend(self.objections(&views, &[]));
+        if !objections.is_empty() {
+            return objections;
+        }
+        let claims = Claims::at_sound_witnesses(&self.reaches, &views);
+        // Two who claim in the same instant are both refused, and would ask again in step.
+        sleep(self.period().mul_f64(random::<f64>() / 16.0)).await;
+        // It looks before it claims, or those that are refused would go on holding each other up.
+        let mut heard = claims.exchange(&[], began).await;
+        if self.objections(&views, &heard.borne_out).is_empty() {
+            heard = claims.exchange(self.names, began).await;
+            // A true claim may have reached only one witness yet. Whoever claims last finds them all by
+            // a second look, so it need believe no single witness.
+            if !self.objections(&views, &heard.from_any).is_empty() {
+                heard = claims.exchange(&[], began).await;
+            }
+        }
+        objections = self.objections(&views, &heard.borne_out);
+        let is_for_claims =
+            !objections.is_empty() && self.objections(&views, &heard.silent).is_empty();
+        if is_for_claims && self.names.len() == 1 && self.claims_go_on(&claims, &views).await {
+            note("others keep claiming restarts, so this node waits for its turn");
+            return self.ask_in_turn().await;
+        }
+        objections
+    }
+
+    /// A true claim is made once. The watch has a random length, so that false ones cannot keep in step
+    /// with a script that asks again and again.
+    async fn claims_go_on(&self, claims: &Claims, views: &[ReachView]) -> bool {
+        sleep(self.period()).await;
+        let began = Instant::now();
+        sleep(self.period().mul_f64(1.0 + random::<f64>())).await;
+        !self.objections(views, &claims.exchange(&[], began).await.borne_out).is_empty()
+    }
+
+    /// Gives way to no claim, and so keeps up its own from an epoch before its turn. Whoever asks meanwhile
+    /// finds that claim, and whoever had a yes before has restarted by the epoch that this goes by.
+    async fn ask_in_turn(&mut self) -> Vec<String> {
+        let (roster, now_ms) = (self.reaches[0].newest(), now_ms());
+        let turn = next_turn(roster, &self.names[0], roster.schedule.epoch_at(now_ms) + 1);
+        sleep(Duration::from_millis(roster.schedule.tick_ms(turn - 1) - now_ms)).await;
+        let lead = Duration::from_millis(roster.schedule.period_ms);
+        let (claims, names) = (Claims::at_every_witness(&self.reaches), self.names);
+        let judge = async {
+            sleep(lead).await;
+            let (views, mut objections) = new_views(&mut self.reaches, names).await;
+            let claims = Claims::at_sound_witnesses(&self.reaches, &views);
+            let heard = claims.exchange(names, Instant::now()).await;
+            objections.extend(self.objections(&views, &heard.silent));
+            objections
+        };
+        // Another's question lasts a quarter of a period at least.
+        tokio::select! {
+            objections = judge => objections,
+            never = claims.keep_up(names, lead / 8) => match never {},
+        }
+    }
 }
 
 /// The first epoch after `open` at which this member's turn begins.
@@ -130,38 +195,6 @@ async fn new_views(reaches: &mut [Rosters], names: &[String]) -> (Vec<ReachView>
             return (new, old.iter().map(objection).collect());
         }
     }
-}
-
-/// Tells each witness that counts of the `claimed` restarts, and returns whose it has been told of since
-/// the question `began`. So of two who ask at once, at least one hears of the other. A witness that does
-/// not answer may have just stopped, and is among those returned.
-async fn others_since(
-    began: Instant,
-    reaches: &[Rosters],
-    views: &[ReachView],
-    claimed: &[String],
-) -> BTreeSet<String> {
-    let sound = views.iter().flat_map(|it| &it.witnesses).filter(|it| it.is_sound);
-    let sound = BTreeSet::from_iter(sound.map(|it| &it.name));
-    let seated = reaches.iter().flat_map(|it| &it.in_force(now_ms()).witnesses);
-    let asked = seated.filter(|it| sound.contains(&it.name)).map(|it| (&it.name, &it.http));
-    let (client, path) =
-        (Client::new(REQUEST_TIMEOUT), format!("{RESTARTS_PATH}?names={}", claimed.join(",")));
-    let asked_ms = began.elapsed().as_millis();
-    let ask = async |(name, server): (&String, &String)| {
-        let ages_ms = match client.post(server, &path, Default::default()).await {
-            // Wire format 10 keeps no claims, and the desk has this program before it orders the change.
-            Ok(answer) if answer.status == 404 => Some(BTreeMap::new()),
-            answer => answer.and_then(|it| it.success()?.json()).ok(),
-        };
-        let ages_ms = ages_ms.unwrap_or_else(|| [(name.clone(), 0_u128)].into());
-        ages_ms.into_iter().filter(|(_, age_ms)| *age_ms < asked_ms).map(|(name, _)| name)
-    };
-    join_all(BTreeSet::from_iter(asked).into_iter().map(|it| ask(it)))
-        .await
-        .into_iter()
-        .flatten()
-        .collect()
 }
 
 fn objections_beside(
