@@ -17,6 +17,7 @@ use crate::{
 };
 
 /// One attempt to sign one message.
+#[derive(Clone)]
 pub struct Session {
     sharing: Sharing,
     commitments: BTreeMap<Holder, DecodedCommitment>,
@@ -35,6 +36,10 @@ impl Session {
         let request = Request::new(signers.clone(), sum.encode());
         let transcript = Transcript::new(sharing, message, signers, &sum)?;
         Ok((Self { sharing: sharing.clone(), commitments, transcript }, request))
+    }
+
+    pub fn commitments(&self) -> &BTreeMap<Holder, DecodedCommitment> {
+        &self.commitments
     }
 
     /// The verified Ed25519 signature, or else the holders who spoiled it, who are at least one.

@@ -32,16 +32,46 @@ fn a_station_that_gives_false_shares_is_flagged() {
     assert!(matches!(findings(world)[..], [2..=4, 0, 0, 0, 0]));
 }
 
-#[test]
-#[should_panic(expected = "it counts in the margin")]
-fn known_issue_a_station_that_withholds_its_shares_is_not_ok() {
-    let mut world = World::signing(Plan::of(5, 4));
-    world.lose(|envelope, message| {
-        envelope.from == 0
+fn withhold_the_shares_of(world: &mut World, station: usize) {
+    world.lose(move |envelope, message| {
+        envelope.from == station
             && matches!(
                 message,
                 Message::ToWitness(ToWitness::Signing(Reply { share: Some(_), .. }))
             )
     });
+}
+
+#[test]
+fn a_station_that_withholds_its_shares_is_not_ok() {
+    let mut world = World::signing(Plan::of(5, 4));
+    withhold_the_shares_of(&mut world, 0);
     assert!(findings(world)[0] >= 2, "it counts in the margin");
+}
+
+/// Runs with the witnesses' health reports, and gives how many find that each station gives no shares.
+fn without_shares(world: &mut World, stations: usize, epochs: u64) -> Vec<usize> {
+    let witnesses = stations..stations + 5;
+    for _ in 0..epochs {
+        world.run_epochs(1);
+        (0..witnesses.end).for_each(|id| world.give_vitals(id));
+    }
+    let signed = witnesses.map(|id| world.node(id).status().unwrap().health.unwrap());
+    let reports =
+        Vec::from_iter(signed.map(|it| decode::<Signed<HealthReport>>(&it).unwrap().statement));
+    let count = |seat: usize| {
+        reports.iter().filter(|it| it.stations[seat].cause == Cause::GivesNoShares).count()
+    };
+    (0..stations).map(count).collect()
+}
+
+#[test]
+fn a_station_that_no_signature_needs_is_checked_in_its_turn_and_soon_after_a_restart() {
+    let mut world = World::signing(Plan::of(7, 5));
+    assert_eq!(without_shares(&mut world, 7, 12), [0; 7]);
+    withhold_the_shares_of(&mut world, 5);
+    withhold_the_shares_of(&mut world, 6);
+    world.restart(6);
+    assert!(matches!(without_shares(&mut world, 7, 30)[..], [0, 0, 0, 0, 0, 0, 3..=5]));
+    assert!(matches!(without_shares(&mut world, 7, 8 * 24)[..], [0, 0, 0, 0, 0, 3..=5, 3..=5]));
 }

@@ -60,13 +60,15 @@ pub enum Cause {
     Vacant,
     /// It has lately given a signature share that does not verify.
     BadShare,
+    /// It has left several calls for a signature share in a row unanswered.
+    GivesNoShares,
 }
 
 impl Cause {
     pub fn state(self) -> State {
         match self {
             Self::Reporting => State::Ok,
-            Self::Flagged(_) | Self::BadShare => State::Flagged,
+            Self::Flagged(_) | Self::BadShare | Self::GivesNoShares => State::Flagged,
             Self::NoKey | Self::Unconfirmed | Self::LostShare => State::NoShare,
             Self::Slow { .. } | Self::Unsteady | Self::Unusable | Self::Unreported => State::Late,
             Self::GaugeFault | Self::Uncalibrated => State::NoGauge,

@@ -8,6 +8,7 @@
 //! reports do.
 
 mod cause;
+mod spot_checks;
 mod summary;
 mod teller;
 #[cfg(test)]

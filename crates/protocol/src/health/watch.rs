@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use basin_reading::{Epoch, NodeKey, Score};
 
+use super::spot_checks::SpotChecks;
 use super::{Cause, HealthReport, Spread, State, StationHealth};
 use crate::agreement::{Instance, Report, Reports};
 use crate::roster::KnownRoster;
@@ -21,7 +22,10 @@ const CONFIRMING_MS: u64 = 30_000;
 const SPOILER_EPOCHS: u64 = 17_280;
 
 #[derive(Default)]
-pub struct Watch(BTreeMap<NodeKey, Seen>);
+pub struct Watch {
+    seen: BTreeMap<NodeKey, Seen>,
+    spot_checks: SpotChecks,
+}
 
 /// What has come from one peer itself. What other witnesses pass on does not count.
 #[derive(Default)]
@@ -51,7 +55,7 @@ impl Watch {
     /// Any message shows that the link works.
     pub fn on_heard(&mut self, view: View, from: NodeKey) {
         if view.known.peers.contains_key(&from) {
-            self.0.entry(from).or_default().heard_ms = Some(view.now.unix_ms);
+            self.seen.entry(from).or_default().heard_ms = Some(view.now.unix_ms);
         }
     }
 
@@ -60,27 +64,44 @@ impl Watch {
     pub fn on_silences(&mut self, view: View, silences_ms: Vec<(NodeKey, u64)>) {
         for (peer, silence_ms) in silences_ms {
             let arrived_ms = Some(view.now.unix_ms.saturating_sub(silence_ms));
-            self.0.entry(peer).and_modify(|seen| seen.heard_ms = seen.heard_ms.min(arrived_ms));
+            self.seen.entry(peer).and_modify(|seen| seen.heard_ms = seen.heard_ms.min(arrived_ms));
         }
     }
 
     pub fn on_word(&mut self, from: NodeKey, word: Word) {
-        self.0.entry(from).and_modify(|seen| (seen.word, seen.restarted_ms) = (Some(word), None));
+        self.seen
+            .entry(from)
+            .and_modify(|seen| (seen.word, seen.restarted_ms) = (Some(word), None));
     }
 
     /// It may have lost its share, so its last word vouches for nothing.
     pub fn on_restart(&mut self, view: View, from: NodeKey) {
-        if let Some(seen) = self.0.get_mut(&from).filter(|it| it.word.is_some()) {
+        if let Some(seen) = self.seen.get_mut(&from).filter(|it| it.word.is_some()) {
             seen.restarted_ms = Some(view.now.unix_ms);
+            self.spot_checks.on_restart(from);
         }
     }
 
     pub fn on_bad_share(&mut self, view: View, from: NodeKey) {
-        self.0.entry(from).and_modify(|seen| seen.spoiled = Some(view.epoch()));
+        self.seen.entry(from).and_modify(|seen| seen.spoiled = Some(view.epoch()));
+    }
+
+    pub fn on_spot_check(&mut self, view: View, (station, has_signed): (NodeKey, bool)) {
+        self.spot_checks.on_result(view.epoch(), station, has_signed);
+    }
+
+    /// Whom to ask for a share that no signature needs. It goes by the last judgement.
+    pub fn next_spot_check(&mut self, view: View) -> Option<NodeKey> {
+        let should_sign = |key: &NodeKey| {
+            let judged = self.seen.get(key).and_then(|it| it.judged);
+            judged.is_some_and(|(state, _)| state <= State::Flagged)
+        };
+        let stations = view.known.rosters.in_force(view.now.unix_ms).stations.iter();
+        self.spot_checks.next(view.epoch(), stations.map(|it| it.key).filter(should_sign).collect())
     }
 
     pub fn on_report(&mut self, view: View, from: NodeKey, epoch: Epoch, report: Report) {
-        let Some(seen) = self.0.get_mut(&from) else { return };
+        let Some(seen) = self.seen.get_mut(&from) else { return };
         let (now_ms, open) = (view.now.unix_ms, view.epoch());
         seen.tried_ms = Some(now_ms);
         seen.unchecked.retain(|epoch, _| epoch + 1 >= open);
@@ -93,7 +114,7 @@ impl Watch {
     /// How many stations have sent one, whether or not it is checked yet.
     pub fn reports_for(&self, epoch: Epoch) -> usize {
         let is_checked = |seen: &Seen| seen.reported.back().is_some_and(|it| it.epoch == epoch);
-        self.0.values().filter(|it| it.unchecked.contains_key(&epoch) || is_checked(it)).count()
+        self.seen.values().filter(|it| it.unchecked.contains_key(&epoch) || is_checked(it)).count()
     }
 
     /// Called once an epoch. Fills in the parts of a report that are about other nodes. The agreement
@@ -101,12 +122,13 @@ impl Watch {
     pub fn judge(&mut self, view: View, checked: &Reports) -> HealthReport {
         let (epoch, roster) = (view.epoch(), view.known.rosters.in_force(view.now.unix_ms));
         let closed = epoch.saturating_sub(1);
-        self.0.retain(|key, _| {
+        self.seen.retain(|key, _| {
             view.known.peers.contains_key(key) || roster.station_seat(key).is_some()
         });
+        self.spot_checks.retain(|key| self.seen.contains_key(key));
         self.check(view, closed, &Reports::default());
         self.check(view, epoch, checked);
-        let is_heard = |key| self.0.get(key).is_some_and(|it| is_recent(view, it.heard_ms));
+        let is_heard = |key| self.seen.get(key).is_some_and(|it| is_recent(view, it.heard_ms));
         let witnesses = (0..).zip(&roster.witnesses).filter(|(_, it)| is_heard(&it.key));
         let witnesses = witnesses.map(|(seat, _)| seat).collect();
         // After its start, the stations need time to dial it again and to report.
@@ -131,7 +153,7 @@ impl Watch {
     /// checked here: together, and singly only if that fails.
     fn check(&mut self, view: View, epoch: Epoch, checked: &Reports) {
         let instance = Instance::new(epoch, &view.known.rosters);
-        let came = Vec::from_iter(self.0.iter_mut().filter_map(|(key, seen)| {
+        let came = Vec::from_iter(self.seen.iter_mut().filter_map(|(key, seen)| {
             let (report, delay_ms) = seen.unchecked.remove(&epoch)?;
             Some(((instance.roster.station_seat(key)?, report), delay_ms, seen))
         }));
@@ -148,7 +170,7 @@ impl Watch {
 
     fn levels(&self, roster: &KnownRoster, epoch: Epoch) -> Vec<(i32, Seat)> {
         let level_mm =
-            |key| Some(self.0.get(key)?.reported.iter().find(|it| it.epoch == epoch)?.level_mm);
+            |key| Some(self.seen.get(key)?.reported.iter().find(|it| it.epoch == epoch)?.level_mm);
         let seats = (0..).zip(&roster.stations);
         seats.filter_map(|(seat, it)| Some((level_mm(&it.key)?, seat))).collect()
     }
@@ -156,7 +178,7 @@ impl Watch {
     fn stations(&mut self, view: View, roster: &KnownRoster) -> Vec<StationHealth> {
         let confirmed = confirmed(view);
         let each = roster.stations.iter().map(|member| {
-            let seen = self.0.entry(member.key).or_default();
+            let seen = self.seen.entry(member.key).or_default();
             let cause = match seen.absence(view) {
                 _ if member.is_vacant() => Cause::Vacant,
                 Some(Cause::Unreported) if roster.annex.awaits_table(&member.key) => {
@@ -174,6 +196,10 @@ impl Watch {
                 }
                 None => (flaw(view, &member.key).map(Cause::Flagged))
                     .or_else(|| seen.lateness(roster))
+                    .or(self
+                        .spot_checks
+                        .gives_no_shares(&member.key)
+                        .then_some(Cause::GivesNoShares))
                     .unwrap_or(Cause::Reporting),
             };
             let since_ms = seen.date(view, cause.state());

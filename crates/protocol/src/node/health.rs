@@ -38,7 +38,7 @@ impl Node {
         (self.health.signed, self.health.unfit) = (None, None);
         self.health.fitness.on_link_ages(view, std::mem::take(&mut vitals.link_ages_ms));
         self.health.watch.on_silences(view, std::mem::take(&mut vitals.silences_ms));
-        if let (Some(witness), Some(_)) = (&self.witness, roster.witness_seat(&self.known.me)) {
+        if let (Some(witness), Some(_)) = (&mut self.witness, roster.witness_seat(&self.known.me)) {
             let list =
                 log.list().filter(|_| keys.orders.steps.iter().any(StepState::is_pending)).cloned();
             let votes = view.has_come(epoch) && view.may_vote(Slots::Epochs(Span::one(epoch)));
@@ -49,7 +49,14 @@ impl Node {
             let signed = recent.find(|it| turn.ledger.signed_mm(*it).is_some());
             let signed = signed.or(self.health.last_reading);
             self.health.last_reading = signed;
-            let seen = self.health.watch.judge(view, &witness.checked_reports(epoch));
+            let watch = &mut self.health.watch;
+            witness
+                .spot_checking()
+                .take_result(epoch)
+                .into_iter()
+                .for_each(|it| watch.on_spot_check(view, it));
+            let seen = watch.judge(view, &witness.checked_reports(epoch));
+            witness.spot_checking().plan(epoch, || watch.next_spot_check(view));
             let report = HealthReport { vitals, votes, signed, keys, list, ..seen };
             let signed = Signed::new(report, roster.scope, witness.identity());
             self.health.signed = Some(encode(&signed).into());

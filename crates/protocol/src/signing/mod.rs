@@ -14,6 +14,7 @@ mod coordinator;
 mod picker;
 mod running;
 mod signer;
+mod spot_check;
 #[cfg(test)]
 mod tests;
 
@@ -25,6 +26,7 @@ pub use self::blame::{Debts, Memory};
 pub use self::coordinator::{Coordinated, Coordinator, Holders};
 pub use self::picker::Picker;
 pub use self::signer::Signer;
+pub use self::spot_check::SpotChecking;
 use crate::seats::Seats;
 use crate::statement::Digest;
 use crate::verdict::Permit;

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use basin_threshold::{Error, NonceName, Request, Session, SignatureShare};
+use basin_threshold::{Commitment, Error, NonceName, Request, Session, Sharing, SignatureShare};
 
 use super::Attempt;
 use crate::seats::{Seat, Seats};
 
+#[derive(Clone)]
 pub struct Running {
     pub number: u32,
     pub began_ms: u64,
@@ -30,6 +31,29 @@ impl Running {
     ) -> Self {
         let (uncalled, shares, unexamined) = Default::default();
         Self { number, began_ms, nonces, uncalled, request, session, shares, unexamined }
+    }
+
+    /// Whether every signer has been called, and none has answered.
+    pub fn is_untouched(&self) -> bool {
+        self.uncalled.is_empty() && self.shares.is_empty()
+    }
+
+    /// Another attempt, in which this station has the place of the first signer.
+    pub fn with_another_signer(
+        &self,
+        (seat, offered): (Seat, Commitment),
+        sharing: &Sharing,
+        text: &[u8],
+    ) -> Option<Self> {
+        let (mut nonces, mut commitments) =
+            (self.nonces.clone(), self.session.commitments().clone());
+        nonces.pop_first();
+        commitments.pop_first();
+        nonces.insert(seat, offered.name());
+        commitments.insert(seat, offered.decode()?);
+        let session = Session::begin(sharing, text, commitments).ok()?;
+        // No attempt of this signing has that number, so the share passes for none of theirs.
+        Some(Self::new(self.number.wrapping_sub(1), self.began_ms, nonces, session))
     }
 
     pub fn signers(&self) -> Seats {

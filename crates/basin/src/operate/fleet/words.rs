@@ -30,6 +30,9 @@ pub fn why(cause: Option<Cause>, says: Option<&Vitals>) -> String {
         Cause::Flagged(score) => {
             format!("by the scorecard, it {}", show::fault_of(score).unwrap_or_default())
         }
+        Cause::GivesNoShares => {
+            "it reports, but gives no signature shares: restart it, or swap it".into()
+        }
         Cause::BadShare => "it has given a false signature share: it may be hacked".into(),
         Cause::NoKey => "the reach has not made its key yet".into(),
         Cause::Unconfirmed => "has not confirmed a share of the newest sharing".into(),
@@ -95,17 +98,10 @@ pub fn notes(view: &ReachView, has_key: bool, is_confirmed: bool) -> Vec<String>
             warnings.entry(warning).or_default().push(name);
         }
     }
-    // A witness that has just started takes the stations for lost until they dial it again, and in a
-    // parked reach they are slow to.
-    let is_parked = view.witnesses.iter().any(|it| it.parked.is_some());
-    let cannot_know = |name: &String| {
-        let says =
-            view.witnesses.iter().find(|it| it.name == *name).and_then(|it| it.says.as_ref());
-        says.is_some_and(|it| is_parked || it.up_s < STATIONS_NOTICE_S)
-    };
     let mut waiting = BTreeSet::new();
-    for (_, names) in warnings.iter_mut().filter(|(it, _)| takes_stations_for_lost(it)) {
-        waiting.extend(names.extract_if(.., |it| cannot_know(it)));
+    for (_, names) in warnings.iter_mut().filter(|(it, _)| takes_stations_for_lost(&it.to_string()))
+    {
+        waiting.extend(names.extract_if(.., |it| may_await_stations(view, it)));
     }
     warnings.retain(|_, names| !names.is_empty());
     if !waiting.is_empty() {
@@ -136,8 +132,25 @@ pub fn notes(view: &ReachView, has_key: bool, is_confirmed: bool) -> Vec<String>
 }
 
 /// Whether it advises a recovery or a rebuild for what a silence of the stations would explain.
-fn takes_stations_for_lost(warning: &Warning) -> bool {
-    matches!(warning, Warning::FewShares { .. } | Warning::FewRemember { .. } | Warning::LogStuck)
+/// It goes by the sentence, which is all that a server's status has.
+pub fn takes_stations_for_lost(warning: &str) -> bool {
+    [
+        "rebuild-a-reach.md",
+        "it has restarted, and hears too few stations",
+        "this lasts, run `basin recover`",
+    ]
+    .iter()
+    .any(|it| warning.contains(it))
+}
+
+/// A witness that has just started takes the stations for lost until they dial it again, and in a parked
+/// reach they are slow to.
+pub fn may_await_stations(view: &ReachView, witness: &str) -> bool {
+    let is_parked = view.witnesses.iter().any(|it| it.parked.is_some());
+    let witness = view.witnesses.iter().find(|it| it.name == witness);
+    witness.is_some_and(|it| {
+        is_parked || it.says.as_ref().is_some_and(|it| it.up_s < STATIONS_NOTICE_S)
+    })
 }
 
 fn why_not_signing(view: &ReachView, has_key: bool) -> String {
