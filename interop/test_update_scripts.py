@@ -17,25 +17,44 @@ from support.system import ROOT, program
 
 SCRIPTS = ROOT / "deploy/update"
 STATION = "r01-s01"
+HOME = f"var/lib/basin/nodes/{STATION}"
 PROGRAM = """case $1 in
-fleet) [ -e $MACHINE/run/basin-on-trial ] && cat $MACHINE/on-trial || cat $MACHINE/before ;;
+fleet) cd $MACHINE; if [ ! -e run/basin-on-trial ]; then cat before
+    elif [ -s looks ]; then head -n 1 looks; sed -i 1d looks; else cat on-trial; fi ;;
 may-restart) [ ! -e $MACHINE/busy ] ;;
-check) [ ! -e $MACHINE/converted ] || [ $0 != $MACHINE/usr/bin/basin ] ;;
+check) [ ! -e ${0%/*}/converts ] || echo 'This program will convert it' >&2 ;;
 --version) echo '(wire)' ;;
 esac"""
+# A restart converts the data that the unit in force sees, if its release is one that converts.
+SYSTEMCTL = f"""[ $1 != show ] || echo 1
+cd $MACHINE; unit=run/systemd/system/basin-station@{STATION}.service data={HOME}/data
+[ $1 = restart ] && [ -e package/usr/bin/converts ] || exit 0
+[ -e $unit ] || [ -e is-installed ] || exit 0
+bound=$(cat $unit.d/* 2>/dev/null | sed -n 's/^BindPaths="\\([^"]*\\)".*/\\1/p')
+mv ${{bound:-$data}}/format-1 ${{bound:-$data}}/format-2 && echo >>conversions"""
 STUBS = {
     "setpriv": 'shift 3; exec "$@"',
-    "systemctl": "[ $1 != show ] || echo 1",
-    "dpkg-query": "echo 2",
+    "systemctl": SYSTEMCTL,
+    "dpkg-query": "cat $MACHINE/installed 2>/dev/null || echo 2",
     "dpkg": '[ $1 = --configure ] || exec /usr/bin/dpkg "$@"',
-    "apt-get": '[ $1 = install ] || exec /usr/bin/apt-get "$@"',
+    "apt-get": '[ $1 = install ] || exec /usr/bin/apt-get "$@"; touch $MACHINE/is-installed',
     "date": 'exec /bin/date ${CLOCK:+-d "$CLOCK"} "$@"',
 }
+
+
+def station(seat: int, state: str = "ok", version: str = "0.9+abc", up_s: int = 9) -> dict:
+    return {"name": f"r01-s0{seat}", "state": state, "version": version, "says": {"up_s": up_s}}
+
+
+def fleet(state: str, others: list[dict] | None = None) -> str:
+    stations = [station(1, state), *(others or [station(2), station(3)])]
+    return json.dumps([{"signing": True, "stations_needed": 2, "stations": stations}])
 
 
 class Machine:
     def __init__(self, root: Path) -> None:
         self.root = root
+        self.others: list[dict] = []
         self.env = os.environ | {
             "MACHINE": str(root),
             "PATH": f"{root}/stubs:{os.environ['PATH']}",
@@ -62,8 +81,7 @@ class Machine:
 
     def update(self, before: str = "ok", on_trial: str = "ok") -> str:
         for name, state in ("before", before), ("on-trial", on_trial):
-            stations = [{"name": STATION, "state": state}]
-            self.write(name, json.dumps([{"signing": True, "stations": stations}]))
+            self.write(name, fleet(state, self.others))
         return self.attempt(f"./update {STATION} || true; ./update {STATION} go-back")
 
 
@@ -85,7 +103,7 @@ def machine() -> Iterator[Machine]:
         (it.root / "run").mkdir()
         fields = "Package: basin\nVersion: 1\nMaintainer: x\nDescription: x\nArchitecture: "
         it.write("package/DEBIAN/control", fields + it.attempt("dpkg --print-architecture"))
-        it.write(f"var/lib/basin/nodes/{STATION}/config.toml", 'charter = "r01.toml"\n')
+        it.write(f"{HOME}/config.toml", 'charter = "r01.toml"\ndata_dir = "data"\n')
         it.write(f"var/lib/basin/nodes/{STATION}/config.toml.wire", "0\n")
         it.write("etc/basin/update.list", f"deb [signed-by={root}/key.gpg] copy:{root}/site ./\n")
         it.write("apt.conf", 'Dir::Etc::Parts "/dev/null"; APT::Sandbox::User "root";\n')
@@ -133,16 +151,75 @@ def test_a_trial_is_not_blamed_for_a_state_that_outlasts_its_cause(
     assert machine.update(before, on_trial).endswith(ending)
 
 
-class LeftOut(Exception):
-    """The release to which the station has gone back cannot read its data."""
-
-
-@pytest.mark.xfail(strict=True, raises=LeftOut, reason="a trial runs on the station's own data")
-def test_known_issue_a_station_goes_back_from_a_release_that_converts_its_data(machine):
-    converts = "[ $1 != restart ] || [ ! -e $MACHINE/run/systemd/system/*.service ] || touch"
-    script = f"#!/bin/sh\n{converts} $MACHINE/converted\n{STUBS['systemctl']}\n"
-    machine.write("stubs/systemctl", script)
+def test_a_station_goes_back_from_a_release_that_converts_its_data(machine):
+    machine.write(f"{HOME}/data/format-1", "")
+    machine.write("package/usr/bin/converts", "")
+    machine.attempt("dpkg-deb --build package 1.deb")
     machine.publish("*")
+    data = machine.root / HOME / "data"
     assert "went back" in machine.update(on_trial="late")
-    if machine.attempt("$MACHINE/usr/bin/basin check || echo refused"):
-        raise LeftOut
+    assert (machine.root / "conversions").read_text().count("\n") == 1
+    assert [it.name for it in data.iterdir()] == ["format-1"]
+    machine.publish("*")
+    assert machine.update().endswith("installed 1\n")
+    assert [it.name for it in data.iterdir()] == ["format-2"]
+    assert not (machine.root / "var/cache/basin-update/trial-data").exists()
+
+
+def test_a_station_whose_stop_ended_badly_stays_stopped(machine):
+    machine.write("stubs/systemctl", "#!/bin/sh\necho failed\n")
+    machine.publish("*")
+    assert machine.update() == ""
+
+
+def test_a_release_without_the_stations_architecture_is_a_warning(machine):
+    machine.attempt("""sed -i 's/^Architecture: .*/Architecture: m68k/' package/DEBIAN/control
+        dpkg-deb --build package 1.deb""")
+    machine.publish("*2")
+    assert machine.update() == ""
+    machine.publish("*")
+    machine.update()
+    warning = (machine.root / HOME / "config.toml.update").read_text()
+    assert warning.startswith("1 has no package for ")
+
+
+def test_a_trial_waits_for_a_slow_gauges_first_level_but_for_no_later_one(machine):
+    with (machine.root / HOME / "config.toml").open("a") as config:
+        config.write("max_age_s = 900\n")
+    for states, ending in [
+        (["ok"] * 5 + ["no-gauge"] * 9, "since it was no-gauge\n"),
+        (["ok"] + ["no-gauge"] * 25, "installed 1\n"),
+    ]:
+        machine.publish("*")
+        machine.write("looks", "".join(f"{fleet(it)}\n" for it in states))
+        assert machine.update().endswith(ending)
+
+
+@pytest.mark.parametrize(
+    ("state", "up_s", "is_taken"),
+    [("ok", 86_000, False), ("ok", 87_000, True), ("offline", 9, True)],
+)
+def test_no_reach_comes_to_depend_on_a_release_that_has_run_for_under_a_day(
+    machine, state, up_s, is_taken
+):
+    machine.write("installed", "0.9")
+    machine.publish("*")
+    machine.others = [station(2, version="1+abc", up_s=up_s), station(3)]
+    said = machine.update(before=state)
+    assert said.endswith("installed 1\n") if is_taken else "1 waits: its reach could not" in said
+
+
+def test_publish_offers_a_release_to_no_more_new_stations_than_the_margin(machine):
+    stations = [station(seat) for seat in range(1, 10)]
+    machine.write("fleet.json", json.dumps([{"reach": "r01", "margin": 4, "stations": stations}]))
+    for patterns, is_offered in [
+        ("*", False),
+        ("*[1-4]", True),
+        ("*", False),
+        ("*[1-8]", True),
+        ("*", True),
+        ("", True),
+    ]:
+        publish = f"{SCRIPTS}/publish --fleet fleet.json site releases '{patterns}' 1.deb"
+        said = machine.attempt(publish)
+        assert ("is offered to" if is_offered else "its margin is 4") in said, (patterns, said)

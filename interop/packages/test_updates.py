@@ -95,6 +95,25 @@ class Site:
         wait_for(f"a sound station that says {warning!r}", is_shown)
 
 
+def convert_on_a_copy(site: Site, version: str) -> None:
+    """The mark of an earlier format stands for data that the release would convert."""
+    data, copy = f"/var/lib/basin/nodes/{STATION}/data", "/var/cache/basin-update/trial-data"
+    own = (site.shell(f"cd {data}; ls -d format-*") or "").strip()
+    assert site.shell(f"cd {data}; mv {own} format-10") is not None
+    site.publish("10")
+    site.begin_trial()
+    wait_for("the conversion", lambda: site.shell(f"ls {copy}/{own}"))
+    assert site.shell(f"ls {data}/format-10")
+    assert site.update()
+    assert site.installed() == "10"
+    site.wait_until_well()
+    assert site.shell(f"! test -e {copy} && ls {data}/{own}")
+    site.publish("basin")
+    assert site.update()
+    assert site.installed() == version
+    site.wait_until_well()
+
+
 def test_a_station_installs_only_a_signed_release_that_works_and_no_epoch_is_lost(
     root: Path,  # noqa: F811
 ) -> None:
@@ -169,6 +188,7 @@ def test_a_station_installs_only_a_signed_release_that_works_and_no_epoch_is_los
         outcomes = json.loads(shell(f"curl -sf '{reach}/epochs?from={first}&to={last}'"))
         assert {it["status"] for it in outcomes} == {"signed"}
         print(f"{len(outcomes)} epochs were signed")
+        convert_on_a_copy(site, version)
         site.publish("10")
         site.begin_trial()
         # As in a power cut, the script gets no chance to go back.
