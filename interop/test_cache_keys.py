@@ -2,14 +2,26 @@
 
 import contextlib
 import http.client
+import re
 import threading
 import time
+import urllib.request
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
 from support.cache import nginx
-from support.system import PATIENCE_S, get, status_of, wait_for
+from support.system import (
+    PATIENCE_S,
+    ROOT,
+    free_port,
+    get,
+    program,
+    running,
+    status_of,
+    wait_for,
+    wait_for_port,
+)
 
 FEED, LATEST, HISTORY = "/alerts.atom", "/v1/reaches/r01/latest", "/reaches/r01/history/24h"
 
@@ -97,3 +109,27 @@ def test_relays_that_have_both_failed_are_used_again_as_soon_as_they_answer(rela
     assert status_of(cache + path) == 502
     relay.is_failing = False
     assert get(cache + path) == b"calm"
+
+
+def test_the_cache_takes_an_ipv6_network_for_one_client(tmp_path):
+    """The realip module stands in for clients with those addresses."""
+    site = (ROOT / "deploy/nginx/basin.conf").read_text()
+    maps = re.findall(r"^map \S+ \$basin_(?:client|network) \{.*?^\}", site, re.DOTALL | re.M)
+    port = free_port()
+    server = f"""server {{ listen 127.0.0.1:{port}; set_real_ip_from 127.0.0.1;
+        return 200 $basin_client; }}"""
+    kinds = "client_body", "proxy", "fastcgi", "uwsgi", "scgi"
+    http = "access_log off;" + "".join(f"{kind}_temp_path {kind};" for kind in kinds)
+    main = "daemon off; master_process off; pid pid; events {}"
+    (tmp_path / "nginx.conf").write_text(f"{main} http {{ {http} {' '.join(maps)} {server} }}")
+
+    def key_of(address):
+        request = urllib.request.Request(f"http://127.0.0.1:{port}", headers={"X-Real-IP": address})
+        with urllib.request.urlopen(request, timeout=60) as answer:
+            return answer.read()
+
+    with running(program("nginx"), "-e", "stderr", "-c", "nginx.conf", "-p", tmp_path):
+        wait_for_port(port)
+        assert key_of("2001:db8:0:a::1") == key_of("2001:db8:0:a:ffff::a")
+        others = "2001:db8:0:a::1", "2001:db8:0:b::1", "192.0.2.1", "192.0.2.2"
+        assert len({key_of(it) for it in others}) == 4

@@ -6,6 +6,9 @@
   <status>{{ heading.status|fmt("{:?}") }}</status>
   <msgType>{% if references.is_empty() %}Alert{% else %}Update{% endif %}</msgType>
   <scope>Public</scope>
+  {%- if heading.status == AlertStatus::Exercise %}
+  <note>Flood warning exercise of {{ heading.sender }}</note>
+  {%- endif %}
   {%- if !references.is_empty() %}
   <references>
     {%- for it in references %}{% if !loop.first %} {% endif -%}

@@ -1,8 +1,8 @@
 //! Provisioning a station or witness that is to join a running basin.
 
 use anyhow::{Context, Result, bail, ensure};
-use basin_node::CharterFile;
 use basin_node::keys::{load_identity, pin_path, save_pin};
+use basin_node::{CharterFile, WitnessConfig};
 use basin_reading::{GroupKey, Member, ReachId};
 
 use crate::provision::{self, enrol, station_config, witness_config};
@@ -113,7 +113,15 @@ fn write_files(layout: &Layout, plan: &Plan, site: &Site, replaces: &str) -> Res
     let (name, config) = (&site.name, layout.config(&site.name));
     if site.role == Role::Witness {
         let member = enrol(layout, site)?;
-        witness_config(layout, plan, site).save(&config)?;
+        let mut own = witness_config(layout, plan, site);
+        // Every witness needs the same list, so any other's will do if the leaver's file has gone.
+        let sitting = plan.sites.iter().filter(|it| it.role == Role::Witness && it.name != *name);
+        let mut names = [replaces].into_iter().chain(sitting.map(|it| it.name.as_str()));
+        if let Some(model) = names.find_map(|it| WitnessConfig::load(&layout.config(it)).ok()) {
+            own.reaches_feeding_dams = model.reaches_feeding_dams;
+            own.max_served_reaches = model.max_served_reaches;
+        }
+        own.save(&config)?;
         provision::pass_on_relay_keys(layout, plan, name)?;
         return Ok(member);
     }

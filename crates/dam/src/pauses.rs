@@ -32,7 +32,15 @@ pub struct Pauses {
 
 impl Pauses {
     pub fn of_this_machine() -> Self {
-        Self::shown_by(VmClock::open().ok(), HARDWARE_CLOCK.into())
+        let vmclock = VmClock::open().inspect_err(|why| {
+            if why.kind() != std::io::ErrorKind::NotFound {
+                tracing::warn!(
+                    "cannot read {}, so a restore may go unnoticed: {why}",
+                    VmClock::path()
+                );
+            }
+        });
+        Self::shown_by(vmclock.ok(), HARDWARE_CLOCK.into())
     }
 
     fn shown_by(vmclock: Option<VmClock>, hardware_clock: PathBuf) -> Self {

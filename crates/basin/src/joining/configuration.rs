@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -132,14 +132,21 @@ fn add_relays(path: &Path, kept: &Table, key: &str, enrolment: &Enrolment) -> Re
         return Ok(());
     }
     listed.extend(new.iter().cloned());
-    let add = || {
-        let text = with_value(fs::read_to_string(path)?, key, &listed.into())?;
-        let mode = fs::metadata(path)?.permissions().mode();
-        anyhow::Ok(files::replace(&path.canonicalize()?, text.as_bytes(), mode)?)
-    };
-    add().with_context(|| format!("cannot add {new:?} to `{key}` in {}", path.display()))?;
+    set_value(path, key, &listed.into()).with_context(|| format!("cannot add {new:?}"))?;
     note(format_args!("Added {} to `{key}`.", new.join(", ")));
     Ok(())
+}
+
+/// Leaves the rest of the file as it was written, and the file with its owner.
+pub fn set_value(path: &Path, key: &str, value: &Value) -> Result<()> {
+    let set = || {
+        let (text, old) = (with_value(fs::read_to_string(path)?, key, value)?, fs::metadata(path)?);
+        files::replace(&path.canonicalize()?, text.as_bytes(), old.mode())?;
+        // Only root can give a file away, and only root's file would lock the service out.
+        chown(path, Some(old.uid()), Some(old.gid())).ok();
+        anyhow::Ok(())
+    };
+    set().with_context(|| format!("cannot set `{key}` in {}", path.display()))
 }
 
 fn with_value(mut text: String, key: &str, value: &Value) -> Result<String> {

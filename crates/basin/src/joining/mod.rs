@@ -8,7 +8,7 @@
 
 pub mod applicant;
 pub mod charter;
-mod configuration;
+pub mod configuration;
 pub mod desk;
 pub mod enrolment;
 mod keygen;

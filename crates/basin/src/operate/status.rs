@@ -85,15 +85,33 @@ fn reaches_at_once() -> usize {
     (basin_node::set_limits() / FILES_OF_A_REACH).clamp(1, MOST_REACHES_AT_ONCE) as usize
 }
 
-/// Asks the witnesses of each stopped reach for the cause.
+/// Asks the witnesses of each stopped reach for the cause, and whether their advice is premature.
 async fn explain_stops(surveys: &mut [Survey]) {
-    let stopped = surveys.iter().filter(|it| it.row().state == NOT_SIGNING);
-    let stopped = stopped.filter(|it| it.hears_a_witness() && it.lack_of_witnesses().is_none());
-    let mut rosters = Vec::from_iter(stopped.filter_map(|it| it.reach.rosters.clone()));
-    for view in fleet::survey(&mut rosters).await.into_iter().filter(|it| !it.signing) {
-        if let Some(survey) = surveys.iter_mut().find(|it| it.reach.id.to_string() == view.reach) {
+    let needs_a_cause = |it: &Survey| {
+        it.row().state == NOT_SIGNING && it.hears_a_witness() && it.lack_of_witnesses().is_none()
+    };
+    let has_advice = |it: &Survey| {
+        it.views().flat_map(|(_, view)| &view.warnings).any(|it| fleet::takes_stations_for_lost(it))
+    };
+    let asked = surveys.iter().filter(|it| needs_a_cause(it) || has_advice(it));
+    let mut rosters = Vec::from_iter(asked.filter_map(|it| it.reach.rosters.clone()));
+    for view in fleet::survey(&mut rosters).await {
+        let survey = surveys.iter_mut().find(|it| it.reach.id.to_string() == view.reach);
+        let Some(survey) = survey else { continue };
+        for (server, answer) in &mut survey.answers {
+            answer
+                .iter_mut()
+                .for_each(|it| hold_back_advice(&view, &server.name, &mut it.warnings));
+        }
+        if needs_a_cause(survey) && !view.signing {
             survey.cause = view.notes.into_iter().next();
         }
+    }
+}
+
+pub(super) fn hold_back_advice(view: &fleet::ReachView, server: &str, warnings: &mut Vec<String>) {
+    if fleet::may_await_stations(view, server) {
+        warnings.retain(|it| !fleet::takes_stations_for_lost(it));
     }
 }
 

@@ -14,7 +14,11 @@ pub const PACKETS: usize = 16;
 
 thread_local! {
     static ROOM: RefCell<(MultiHeaders<SockaddrStorage>, Vec<[u8; MAX_PACKET_BYTES]>)> =
-        (MultiHeaders::preallocate(PACKETS, None), vec![[0; MAX_PACKET_BYTES]; PACKETS]).into();
+        (fresh_headers(), vec![[0; MAX_PACKET_BYTES]; PACKETS]).into();
+}
+
+pub fn fresh_headers() -> MultiHeaders<SockaddrStorage> {
+    MultiHeaders::preallocate(PACKETS, None)
 }
 
 /// Hands over up to [`PACKETS`] that are waiting, and returns how many those were.

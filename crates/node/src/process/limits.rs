@@ -54,7 +54,8 @@ fn memory_limit(root: &Path) -> Option<u64> {
     let total_kib = meminfo.split_whitespace().skip_while(|it| *it != "MemTotal:").nth(1);
     let mut limits = Vec::from_iter(total_kib.and_then(|it| Some(it.parse::<u64>().ok()? << 10)));
     for group in control_groups(root, "memory") {
-        let files = ["memory.max", "memory.limit_in_bytes"].map(|it| read(&group.join(it)));
+        let files =
+            ["memory.max", "memory.high", "memory.limit_in_bytes"].map(|it| read(&group.join(it)));
         limits.extend(files.iter().filter_map(|it| it.trim().parse::<u64>().ok()));
     }
     limits.into_iter().min()
@@ -121,6 +122,7 @@ mod tests {
         assert_eq!(limit_after("sys/fs/cgroup/slice/relay/memory.max", "max\n"), Some(8192));
         assert_eq!(limit_after("sys/fs/cgroup/slice/other/memory.max", "10\n"), Some(8192));
         assert_eq!(limit_after("sys/fs/cgroup/slice/memory.max", "5000\n"), Some(5000));
+        assert_eq!(limit_after("sys/fs/cgroup/slice/relay/memory.high", "4500\n"), Some(4500));
         let old = "sys/fs/cgroup/memory/old/memory.limit_in_bytes";
         assert_eq!(limit_after(old, "4000\n"), Some(4000));
     }

@@ -42,6 +42,15 @@ pub enum Record {
     Rosters(Vec<Vec<u8>>),
     /// The witness knew that the readings may need further rosters.
     LacksRosters,
+    /// The witness's settings for an overload, if it has any. It is the last record.
+    Priorities(Priorities),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Priorities {
+    pub witness: String,
+    pub reaches_feeding_dams: Vec<ReachId>,
+    pub max_served_reaches: Option<u32>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -24,7 +24,7 @@ use basin_reading::{Epoch, GroupKey, Outcome, ReachId, Reading, SignedReading};
 use rayon::prelude::*;
 
 use super::coverage::Coverage;
-use super::file::{Reach, Reader, Record, Writer};
+use super::file::{Priorities, Reach, Reader, Record, Writer};
 use crate::shared::show;
 use crate::shared::source::newest_page;
 use crate::shared::system::{block_on, note, now_ms, run_program, say};
@@ -90,6 +90,9 @@ pub fn make(config: &Path, output: &Path) -> Result<()> {
     let faults =
         Vec::from_iter(charters.faults.into_iter().map(|(_, why)| why).chain(lost)).join("\n");
     ensure!(!tallies.is_empty(), "{} has no history to back up. {faults}", home.name);
+    if let Some(priorities) = Priorities::of(&config) {
+        writer.add(&Record::Priorities(priorities))?;
+    }
     writer.finish()?;
     tallies.iter().for_each(note);
     ensure!(faults.is_empty(), "{} is written, but lacks a reach: {faults}", output.display());
@@ -202,7 +205,14 @@ pub fn check(reader: Reader, first: Reach, keys: Option<&Path>) -> Result<()> {
     let tallies = read(reader, first, compare_keys, |_, _| Ok(()))?;
     let mut absent = keys.map(reaches_with_keys_in).transpose()?.unwrap_or_default();
     absent.retain(|id| tallies.iter().all(|it| it.reach.id != *id));
+    let in_doubt = tallies.iter().filter(|it| it.lacks_rosters).map(|it| it.reach.id.to_string());
+    let in_doubt = Vec::from_iter(in_doubt).join(", ");
     require_whole(tallies)?;
+    ensure!(
+        in_doubt.is_empty(),
+        "the backup is NOT WHOLE: it lacks rosters of {in_doubt}, so a witness that is restored from it \
+         serves no level until another answers. Keep the older backups, and back up another witness"
+    );
     if absent.is_empty() {
         return say("The backup is sound, and every signature is genuine.");
     }
@@ -225,9 +235,9 @@ fn reaches_with_keys_in(dir: &Path) -> Result<Vec<ReachId>> {
 }
 
 /// It only adds to the archives, so it loses nothing that is newer, and may be run again.
-pub fn restore(reader: Reader, first: Reach, config: &Path) -> Result<()> {
-    block_on(Programs::of(config).check_is_this_one())?;
-    let config = WitnessConfig::load(config)?;
+pub fn restore(reader: Reader, first: Reach, config_file: &Path) -> Result<()> {
+    block_on(Programs::of(config_file).check_is_this_one())?;
+    let config = WitnessConfig::load(config_file)?;
     let (home, mut charters, mut restored) = (config.home(), Charters::default(), Vec::new());
     let served = charters.open_new(&config.charters, |_, rosters| Ok(rosters));
     charters.require_one()?;
@@ -253,6 +263,10 @@ pub fn restore(reader: Reader, first: Reach, config: &Path) -> Result<()> {
     run_program(chown.args(beside.filter(|it| it.exists())))?;
     let tallies =
         outcome.context("the restore is not complete, though all that it has added is genuine")?;
+    tallies
+        .iter()
+        .flat_map(|it| &it.priorities)
+        .try_for_each(|it| it.restore(&config, config_file))?;
     let faults = Vec::from_iter(charters.faults.into_iter().map(|(_, why)| why)).join("\n");
     ensure!(
         faults.is_empty() || restored.len() == tallies.len(),
@@ -355,6 +369,7 @@ impl Reach {
             Record::FromTheStart
             | Record::ProofOfKey(_)
             | Record::Rosters(_)
+            | Record::Priorities(_)
             | Record::LacksRosters => None,
             Record::Authority(_) | Record::Reach(_) => bail!("a record is out of place"),
         };
@@ -381,6 +396,7 @@ fn add_to(archive: &Archive, record: &Record) -> Result<()> {
         | Record::Reach(_)
         | Record::FromTheStart
         | Record::ProofOfKey(_)
+        | Record::Priorities(_)
         | Record::LacksRosters => {}
     }
     for conflict in archive.record(&outcomes)? {
@@ -403,6 +419,7 @@ struct Tally {
     coverage: Coverage,
     proof_of_key: Option<Vec<u8>>,
     lacks_rosters: bool,
+    priorities: Option<Priorities>,
 }
 
 impl Tally {
@@ -416,6 +433,7 @@ impl Tally {
             coverage: Coverage::default(),
             proof_of_key: None,
             lacks_rosters: false,
+            priorities: None,
         }
     }
 
@@ -448,6 +466,7 @@ impl Tally {
                     .expect_pages_before(head.and_then(|it| it.value.state.first_unpaged()));
                 self.proof_of_key = Some(proof.clone());
             }
+            Record::Priorities(it) => self.priorities = Some(it.clone()),
             Record::LacksRosters => self.lacks_rosters = true,
             Record::FromTheStart => self.coverage.trust_its_start(),
             Record::Authority(_) | Record::Reach(_) | Record::Rosters(_) => {}

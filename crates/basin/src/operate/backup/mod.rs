@@ -7,6 +7,7 @@ mod authority;
 mod coverage;
 mod file;
 mod history;
+mod priorities;
 
 use std::path::{Path, PathBuf};
 

@@ -120,6 +120,24 @@ fn no_rebuild_is_advised_before_the_stations_have_had_time_to_notice_a_restart()
 }
 
 #[test]
+fn status_holds_back_the_same_advice_as_fleet() {
+    let warnings = [
+        Warning::FewShares { heard: 0, needed: 16 },
+        Warning::FewRemember { epoch: 7, has_old_shares: false },
+        Warning::LogStuck,
+        Warning::NotRebuildable,
+    ];
+    let kept = |up_s| {
+        let mut report = report(0);
+        report.vitals.up_s = up_s;
+        let mut said = Vec::from_iter(warnings.iter().map(ToString::to_string));
+        crate::operate::status::hold_back_advice(&agreed(report), "s11", &mut said);
+        said.len()
+    };
+    assert_eq!([59, 60].map(kept), [1, 4]);
+}
+
+#[test]
 fn the_reports_of_the_last_roster_count_just_after_a_resize() {
     let resize = Resize { leaving: [identity(5).key()].into(), joining: Vec::new(), stations: 4 };
     let rosters = amended(Change::Resize(Box::new(resize)));

@@ -101,7 +101,10 @@ impl TwoLinks {
     pub fn receive(&self, mut take: impl FnMut(SocketAddr, &[u8])) -> usize {
         let second = lock(&self.state).second.as_ref().ok().cloned();
         let mut read = |link, udp: &UdpSocket| {
-            batches::receive(udp, |source, packet| {
+            // The two sockets may be of different versions of IP. Headers keep the length of the last
+            // address, so shared ones would cut a longer address short.
+            let mut headers = (link == Link::Second).then(batches::fresh_headers);
+            batches::receive_into(headers.as_mut(), udp, |source, packet, _| {
                 if self.hear(link, packet).is_none() {
                     take(source, packet);
                 }

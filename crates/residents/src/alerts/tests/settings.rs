@@ -67,6 +67,8 @@ fn an_exercise_neither_relabels_nor_ends_a_real_warning_but_a_real_one_ends_an_e
     relay.restart(&EXAMPLE.replacen("Actual", "Exercise", 1), 20);
     consumer.poll(&mut relay, 20);
     assert_eq!(statuses(&consumer), ["Actual", "Exercise"]);
+    let has_a_note = Vec::from_iter(consumer.standing.iter().map(|it| it.contains("<note>")));
+    assert_eq!(has_a_note, [false, true], "CAP asks an exercise to name itself");
     relay.restart(EXAMPLE, 21);
     consumer.poll(&mut relay, 21);
     assert_eq!(statuses(&consumer), ["Actual"]);

@@ -188,6 +188,27 @@ fn a_backup_is_sound_only_if_it_is_whole() {
 }
 
 #[test]
+fn a_backup_that_lacks_rosters_is_not_sound() {
+    let check = |records: &[Record]| {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, key) = (dir.path().join("backup"), signer().key().0);
+        let mut writer = Writer::create(&path)?;
+        writer.add(&Record::Reach(Reach {
+            id: ID,
+            schedule: SCHEDULE,
+            charter: Digest([1; 32]),
+            key,
+        }))?;
+        records.iter().try_for_each(|it| writer.add(it))?;
+        writer.finish()?;
+        crate::operate::backup::read(&path, None, None)
+    };
+    check(&[Record::FromTheStart]).unwrap();
+    let refusal = check(&[Record::FromTheStart, Record::LacksRosters]).unwrap_err();
+    assert!(refusal.to_string().contains("lacks rosters"), "{refusal}");
+}
+
+#[test]
 fn a_backup_that_ends_before_the_logs_newest_pages_is_not_whole() {
     use basin_protocol::log::{Deed, Entry, Founding, State};
 
