@@ -167,7 +167,7 @@ def test_a_station_goes_back_from_a_release_that_converts_its_data(machine):
 
 
 def test_a_station_whose_stop_ended_badly_stays_stopped(machine):
-    machine.write("stubs/systemctl", "#!/bin/sh\necho failed\n")
+    machine.write("stubs/systemctl", "#!/bin/sh\n[ $1 != show ] || echo failed\n")
     machine.publish("*")
     assert machine.update() == ""
 

@@ -39,6 +39,10 @@ def root(tmp_path):
 def booted(root):
     """Gives a function that runs a script in the container, and gives its output or None."""
     options = "--boot", "--quiet", "--private-network", "--register=no", "--keep-unit"
+    # A machine has Landlock, whose calls the container would filter out before the unit does.
+    options += (
+        "--system-call-filter=landlock_create_ruleset landlock_add_rule landlock_restrict_self",
+    )
     command = program("systemd-nspawn"), *options, "--console=passive", "--directory", root
     with running(*command, stdout=subprocess.DEVNULL) as container:
         children = ["pgrep", "--parent", str(container.pid), "--exact", "systemd"]

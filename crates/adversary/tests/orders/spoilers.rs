@@ -60,7 +60,10 @@ fn without_shares(world: &mut World, stations: usize, epochs: u64) -> Vec<usize>
     let reports =
         Vec::from_iter(signed.map(|it| decode::<Signed<HealthReport>>(&it).unwrap().statement));
     let count = |seat: usize| {
-        reports.iter().filter(|it| it.stations[seat].cause == Cause::GivesNoShares).count()
+        reports
+            .iter()
+            .filter(|it| it.stations.get(seat).is_some_and(|it| it.cause == Cause::GivesNoShares))
+            .count()
     };
     (0..stations).map(count).collect()
 }
@@ -74,4 +77,17 @@ fn a_station_that_no_signature_needs_is_checked_in_its_turn_and_soon_after_a_res
     world.restart(6);
     assert!(matches!(without_shares(&mut world, 7, 30)[..], [0, 0, 0, 0, 0, 0, 3..=5]));
     assert!(matches!(without_shares(&mut world, 7, 8 * 24)[..], [0, 0, 0, 0, 0, 3..=5, 3..=5]));
+}
+
+#[test]
+fn no_honest_station_on_a_stalling_radio_is_found_to_give_no_shares() {
+    let plan = Plan::of(9, 5).radios(basin_links::Profile::Field);
+    let mut world = World::signing(Plan { stalls: 4, ..plan });
+    for station in 0..9 {
+        world.restart(station);
+        for _ in 0..8 {
+            let findings = without_shares(&mut world, 9, 1);
+            assert!(findings.iter().all(|it| *it < 3), "{findings:?}");
+        }
+    }
 }
