@@ -186,6 +186,21 @@ mod tests {
     }
 
     #[test]
+    fn l3_every_reach_is_served_within_a_period_of_one_stalls_end_however_long_it_was() {
+        for (periods, slow, hopeless) in
+            (5..70).flat_map(|it| [(it, 0, 0), (it, 0, 1), (it, 1, 0), (it, 1, 1)])
+        {
+            let mut disk = Disk::default();
+            find(&mut disk, 10, [0, 0, 0]);
+            find(&mut disk, periods, [1, 1, hopeless]);
+            for _ in 0..30 {
+                find(&mut disk, 1, [slow, 0, 0]);
+                assert_eq!(disk.places(), None, "{periods}, {slow}, {hopeless}");
+            }
+        }
+    }
+
+    #[test]
     fn l3_no_two_stalls_leave_a_witness_parked_for_long() {
         for (slow, between) in (0..2).flat_map(|slow| (1..12).map(move |it| (slow, it))) {
             let mut disk = Disk::default();

@@ -4,7 +4,8 @@
 //! on all of those to blame the link. Radios cannot feign that, nor can liars, since one of those witnesses is honest.
 //!
 //! A [`Budget`] of the packets that arrive says when to park, and how deep. A link does not show its room, and a
-//! waking's packets come late, so from then on the places follow the loss.
+//! waking's packets come late, so from then on the places follow the loss: they grow by a step that doubles in each
+//! period without any, and pause at the supply that was last found.
 
 #[cfg(test)]
 mod tests;
@@ -17,7 +18,7 @@ use basin_transport::{Loss, Losses};
 use tracing::debug;
 
 use super::REVIEWS_IN_A_PERIOD as PERIOD;
-use super::budget::{Budget, FILL, LEAST_PLACES, Load};
+use super::budget::{Budget, FILL, LEAST_PLACES, Load, WAKING};
 use super::disk::RESPITE;
 
 /// A path that loses less does no harm.
@@ -39,10 +40,15 @@ const REFILLING: f64 = 4.0;
 const QUIET: u32 = 8 * PERIOD;
 /// The supply has grown once so many times as much has come for three periods. A queue hides a shorter excess.
 const BEYOND: f64 = 1.15;
-/// The part by which the places grow in a period, and the least step: within the supply, beyond it, and once it has grown.
+/// The first step, as a part of the places and as the least number of them in a period.
 const CREEP: (f64, f64) = (0.05, 0.4);
-const PROBE: (f64, f64) = (0.1, 0.8);
-const STRIDE: (f64, f64) = (0.15, 1.5);
+/// The step grows by this factor in each period without loss.
+const HASTE: f64 = 2.0;
+/// A waking takes two to three epochs' packets, so it wakes no more than this part of all reaches in a period.
+const MOST_WAKINGS: f64 = 1.0 / 6.0;
+/// A place's packets show only after so many reviews. So many lossy ones take back the places that are younger.
+const UNPROVED: usize = 2 * PERIOD as usize;
+const RETREAT_AFTER: u32 = 2;
 
 #[derive(Default)]
 pub struct Link {
@@ -69,6 +75,10 @@ struct Narrow {
     patience: u32,
     /// Since the link has been full.
     has_cut: bool,
+    /// The places that it adds in a period.
+    step: f64,
+    /// The places before each of the steps that are unproved, the newest first.
+    earlier: VecDeque<f64>,
 }
 
 /// Of a witness's reaches.
@@ -115,7 +125,8 @@ impl Link {
             self.narrow = self.budget.take_places().map(|aim| {
                 let places = (aim * DRAINED).max(LEAST_PLACES);
                 let supply = self.arrivals(2);
-                Narrow { places, aim, has_cut: true, supply, peak: supply, patience: DRAINING }
+                let (peak, patience, step, earlier) = (supply, DRAINING, 0.0, VecDeque::new());
+                Narrow { places, aim, has_cut: true, supply, peak, patience, step, earlier }
             });
         } else if is_behind {
             self.cut(was_full);
@@ -128,7 +139,13 @@ impl Link {
         let (lately, now) = (self.arrivals(PATIENCE), self.arrivals(1));
         let Some(narrow) = &mut self.narrow else { return };
         narrow.peak = if was_full { narrow.peak.max(lately) } else { now };
-        narrow.patience -= 1;
+        (narrow.patience, narrow.step) = (narrow.patience - 1, 0.0);
+        if narrow.patience == PATIENCE - RETREAT_AFTER
+            && let Some(proved) = std::mem::take(&mut narrow.earlier).pop_back()
+        {
+            narrow.aim = narrow.aim.min(proved.midpoint(narrow.places));
+            (narrow.places, narrow.supply) = (proved, narrow.supply.max(lately));
+        }
         if narrow.patience > 0 {
             return;
         }
@@ -152,19 +169,29 @@ impl Link {
         let (lately, for_long) = (self.arrivals(PERIOD), self.arrivals(3 * PERIOD));
         let calm_for = self.calm_for.unwrap_or(0);
         let Some(narrow) = &mut self.narrow else { return };
-        if calm_for >= PERIOD {
-            (narrow.patience, narrow.has_cut) = (PATIENCE, false);
+        if calm_for < PERIOD {
+            return;
         }
-        let (part, least) = match calm_for {
-            0..PERIOD => return,
-            _ if for_long > BEYOND * narrow.supply => STRIDE,
-            _ if calm_for > QUIET => PROBE,
-            _ if lately > FILL * narrow.supply => return,
-            _ if narrow.places < narrow.aim => (0.0, narrow.aim / REFILLING),
-            _ => CREEP,
+        (narrow.patience, narrow.has_cut) = (PATIENCE, false);
+        let least = (CREEP.0 * narrow.places).max(CREEP.1);
+        let hastened = narrow.step * HASTE.powf(1.0 / f64::from(PERIOD));
+        narrow.step = if calm_for > QUIET || for_long > BEYOND * narrow.supply {
+            hastened.max(least)
+        } else {
+            // The reaches that the unused supply could wake, if the served ones alone had sent all that came.
+            let room = narrow.places * (FILL * narrow.supply / lately - 1.0) / (1.0 + WAKING);
+            match room > 0.0 {
+                true if narrow.places < narrow.aim => narrow.aim / REFILLING,
+                true => hastened.min(room).max(least),
+                false => 0.0,
+            }
         };
-        narrow.places += (part * narrow.places).max(least) / f64::from(PERIOD);
-        self.narrow.take_if(|it| it.places >= reaches as f64);
+        let reaches = reaches as f64;
+        narrow.step = narrow.step.min((MOST_WAKINGS * reaches).max(least));
+        narrow.earlier.push_front(narrow.places);
+        narrow.earlier.truncate(UNPROVED);
+        narrow.places = reaches.min(narrow.places + narrow.step / f64::from(PERIOD));
+        self.narrow.take_if(|it| it.earlier.back().is_some_and(|proved| *proved >= reaches));
     }
 
     /// Returns the part of the stations' packets that was lost, and the packets that came in a second.

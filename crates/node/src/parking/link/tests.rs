@@ -68,7 +68,46 @@ fn l3_a_full_link_is_relieved_within_a_period_and_half_used_and_all_return_after
         assert!(timely > reviews.len() * capacity / 2, "{capacity}: {reviews:?}");
         let reviews = run(&mut link, 30, narrow(1333.0));
         assert_eq!(reviews.last(), Some(&(REACHES, false)), "{capacity}: {reviews:?}");
+        assert_eq!(link.places(), None);
     }
+}
+
+#[test]
+fn l3_four_fifths_of_a_link_that_stays_full_go_to_timely_epochs() {
+    for capacity in [600, 500, 100] {
+        let reviews = run(&mut after_a_calm(), 100, narrow(capacity as f64));
+        let settled = reviews[15 * PERIOD as usize..].iter().map(|it| it.0);
+        let timely = settled.clone().filter(|it| *it <= capacity).sum::<usize>();
+        assert!(5 * timely > 4 * settled.len() * capacity, "{capacity}: {reviews:?}");
+    }
+}
+
+/// The most periods in which a reach is still parked, however long the link has been narrow.
+fn slowest_return(capacity: f64) -> usize {
+    let periods_after = |narrow_periods| {
+        let mut link = after_a_calm();
+        run(&mut link, narrow_periods, narrow(capacity));
+        let reviews = run(&mut link, 60, narrow(1333.0));
+        reviews.iter().filter(|it| it.0 < REACHES).count().div_ceil(PERIOD as usize)
+    };
+    (1..45).map(periods_after).max().unwrap()
+}
+
+#[test]
+fn l3_every_reach_is_back_soon_after_the_link_however_long_it_was_full() {
+    for (capacity, periods) in [(600.0, 13), (500.0, 13), (100.0, 18)] {
+        assert!(slowest_return(capacity) <= periods, "{capacity}: {}", slowest_return(capacity));
+    }
+}
+
+/// A founding sends far more than the reaches need afterwards, and parking does not end its loss.
+#[test]
+fn l3_every_reach_is_back_soon_after_a_spell_of_loss_that_has_cut_the_places_deep() {
+    let mut link = Link::default();
+    run(&mut link, 18, |_| lossy(2000.0, 0.3, true));
+    assert!(link.places().is_some_and(|it| it < 20.0), "{:?}", link.places());
+    let reviews = run(&mut link, 14, narrow(2000.0));
+    assert_eq!(reviews.last(), Some(&(REACHES, false)), "{reviews:?}");
 }
 
 #[test]
@@ -113,8 +152,5 @@ fn l3_a_link_that_loses_as_much_at_any_load_is_let_be() {
 #[test]
 #[should_panic(expected = "reaches are still parked")]
 fn known_issue_every_reach_is_served_within_six_epochs_of_a_links_return() {
-    let mut link = after_a_calm();
-    run(&mut link, 16, narrow(500.0));
-    run(&mut link, 6, narrow(1333.0));
-    assert_eq!(link.places(), None, "reaches are still parked");
+    assert!(slowest_return(500.0) <= 6, "reaches are still parked");
 }
