@@ -172,7 +172,8 @@ impl Link {
         let dialler =
             self.dialler.as_ref().filter(|_| self.peer().is_some_and(|it| it.is_expected))?;
         let is_answering = self.sessions.last().is_some_and(Session::is_answering);
-        Some(Contact { key: self.key, address: dialler.address, is_answering })
+        let round_trip = self.sessions.last().and_then(Session::recent_round_trip);
+        Some(Contact { key: self.key, address: dialler.address, is_answering, round_trip })
     }
 
     pub fn change_path(&mut self, now: Instant) {
@@ -351,6 +352,9 @@ impl Link {
             Ending::Silence if self.dialler.is_none() => session.close(shared, now),
             // A witness may go on sending by the one that is gone, until this node dials it anew.
             Ending::Silence => self.forget(|_| true),
+            Ending::Forgotten if shared.is_parked && !shared.settings.listens => {
+                shared.forgotten_at = Some(now)
+            }
             Ending::Forgotten => {}
         }
         let was_newest = at >= self.sessions.len();

@@ -280,6 +280,10 @@ impl Datagrams {
         self.unacknowledged.has_worked
     }
 
+    pub fn round_trip(&self) -> Duration {
+        self.unacknowledged.round_trip()
+    }
+
     pub fn is_overdue(&self) -> bool {
         self.unacknowledged.is_overdue()
     }

@@ -461,10 +461,24 @@ fn l2_a_station_that_is_woken_sends_one_packet_and_no_knock() {
 }
 
 #[test]
-#[should_panic(expected = "the station has not noticed")]
-fn known_issue_a_parked_station_finds_a_restarted_witness_within_two_epochs() {
-    let mut net = Net::connected(1, 1, SLOW);
-    net.nodes[1].transport.park(true, net.now);
-    net.restart(0);
-    assert!(net.time_to_connect([0, 1]) < 2 * PERIOD, "the station has not noticed");
+fn l2_a_parked_station_finds_witnesses_that_have_all_restarted_within_two_epochs() {
+    for parked_s in 0..42 {
+        let mut net = Net::connected(5, 1, SLOW);
+        net.nodes[5].transport.park(true, net.now);
+        net.run(ms(1000 * parked_s));
+        (0..5).for_each(|it| net.restart(it));
+        net.nodes[5].connected.clear();
+        net.run(2 * PERIOD);
+        assert_eq!(net.nodes[5].connected.len(), 5, "after {parked_s} s");
+    }
+}
+
+#[test]
+fn l2_a_parked_station_knocks_at_each_witness_once_in_twenty_seconds() {
+    let mut net = Net::connected(5, 1, SLOW);
+    net.nodes[5].transport.park(true, net.now);
+    net.run(ms(21_000));
+    let sent = net.counters(5).sent_packets;
+    net.run(ms(200_000));
+    assert_eq!(net.counters(5).sent_packets - sent, 5 * 10);
 }

@@ -3,6 +3,9 @@
 //! A link *works* while more than half of the witnesses have lately answered a probe on it, so one
 //! witness can neither fail a link nor vouch for one. Silence alone moves nothing, because the
 //! witnesses may be what has failed: the other link must work while the one in use does not.
+//!
+//! A link is *slow* if its answers take longer than the patience, which leaves too little of an epoch. A slow
+//! link counts as working only while the other is no better.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -40,13 +43,19 @@ impl Link {
 #[derive(Clone, Copy)]
 pub struct Witnesses {
     pub all: usize,
-    /// Those that are connected, and owe no overdue acknowledgement.
+    /// Those that are connected, owe no overdue acknowledgement, and answer within [`Chooser::patience`].
     pub answering: usize,
 }
 
 #[derive(Default)]
 struct Record {
-    answered_at: BTreeMap<NodeKey, Instant>,
+    /// Until when each witness's last answer counts, and its last timely one.
+    answers: BTreeMap<NodeKey, Instant>,
+    timely_answers: BTreeMap<NodeKey, Instant>,
+    /// Most witnesses have lately answered in time.
+    is_quick: bool,
+    /// Or at all.
+    is_alive: bool,
     works_since: Option<Instant>,
     probed_at: Option<Instant>,
 }
@@ -91,9 +100,22 @@ impl Chooser {
         self.has_failed_test
     }
 
-    /// Notes a packet, with its witness if it answers a probe.
-    pub fn hear(&mut self, link: Link, answerer: Option<NodeKey>, now: Instant) {
-        self.records[link as usize].answered_at.extend(answerer.map(|key| (key, now)));
+    pub fn patience(&self) -> Duration {
+        self.patience
+    }
+
+    /// Notes a packet. If it answers a probe, that comes with its witness and with when the probe was sent.
+    pub fn hear(&mut self, link: Link, probe: Option<(NodeKey, Instant)>, now: Instant) {
+        if let Some((witness, sent_at)) = probe {
+            let record = &mut self.records[link as usize];
+            if now <= sent_at + self.patience {
+                record.timely_answers.insert(witness, now + self.patience);
+                record.answers.insert(witness, now + self.patience);
+            } else {
+                // A slow link is probed only once in a period.
+                record.answers.insert(witness, now + self.period + self.patience);
+            }
+        }
         if link == self.in_use {
             self.heard_at = now;
         }
@@ -102,14 +124,21 @@ impl Chooser {
     /// Chooses the link, and returns those on which to probe every witness now.
     pub fn review(&mut self, witnesses: Witnesses, now: Instant) -> Vec<Link> {
         let is_most = |count| count > witnesses.all / 2;
-        for record in &mut self.records {
-            record.answered_at.retain(|_, at| now < *at + self.patience);
-            let works = is_most(record.answered_at.len());
-            record.works_since = works.then(|| record.works_since.unwrap_or(now));
-        }
         // A station without a level sends nothing that is acknowledged, but still hears every epoch.
         let is_doubted = !is_most(witnesses.answering) || self.quiet_at() <= now;
         self.doubted_since = is_doubted.then(|| self.doubted_since.unwrap_or(now));
+        for record in &mut self.records {
+            record.answers.retain(|_, until| now < *until);
+            record.timely_answers.retain(|_, until| now < *until);
+            record.is_quick = is_most(record.timely_answers.len());
+            record.is_alive = is_most(record.answers.len());
+        }
+        for link in Link::BOTH {
+            let is_other_quick = self.is_quick(link.other()) || link != self.in_use && !is_doubted;
+            let record = &mut self.records[link as usize];
+            let works = record.is_quick || record.is_alive && !is_other_quick;
+            record.works_since = works.then(|| record.works_since.unwrap_or(now));
+        }
         if self.should_move(now) {
             self.change_link(now);
         }
@@ -143,15 +172,20 @@ impl Chooser {
         self.records[link as usize].works_since.is_some()
     }
 
-    /// Whether the link in use has been in doubt for so long, and does not work.
+    fn is_quick(&self, link: Link) -> bool {
+        self.records[link as usize].is_quick
+    }
+
+    /// Whether the link in use has been in doubt for so long, and is dead or slow.
     fn has_failed(&self, time: Duration, now: Instant) -> bool {
-        !self.works(self.in_use) && self.doubted_since.is_some_and(|since| since + time <= now)
+        !self.is_quick(self.in_use) && self.doubted_since.is_some_and(|since| since + time <= now)
     }
 
     fn should_move(&self, now: Instant) -> bool {
         let hold = self.patience * (HOLD_PATIENCES << self.doublings);
         // Witnesses that come back answer on both links, and the quicker must not win by that alone.
         let is_other_better = self.has_failed(self.patience, now)
+            && !self.works(self.in_use)
             && self.has_worked(self.in_use.other(), self.patience / 2, now);
         is_other_better || (self.in_use == Link::Second && self.has_worked(Link::First, hold, now))
     }
@@ -168,7 +202,7 @@ impl Chooser {
     }
 
     fn judge_test(&mut self, now: Instant) {
-        if self.works(Link::Second) || self.in_use == Link::Second {
+        if self.records[Link::Second as usize].is_alive || self.in_use == Link::Second {
             (self.has_failed_test, self.test_at) = (false, now + TEST_INTERVAL);
         } else if self.has_failed(self.patience / 2, now) {
             self.test_at = self.test_at.max(now);
@@ -188,7 +222,8 @@ impl Chooser {
             false => self.has_failed(self.patience / 2, now),
         };
         let while_silent = if is_compared {
-            let is_long_outage = self.has_failed(2 * self.period, now) && !self.works(link.other());
+            let is_long_outage =
+                self.has_failed(2 * self.period, now) && !self.is_quick(link.other());
             if is_long_outage { self.period } else { self.quick() }
         } else if link == self.in_use {
             return None;
@@ -198,7 +233,7 @@ impl Chooser {
             (self.test_at <= now).then_some(self.patience)?
         };
         // Two probes in a row may be lost before a witness's answer stops counting.
-        Some(if self.works(link) { self.patience * 3 / 10 } else { while_silent })
+        Some(if self.is_quick(link) { self.patience * 3 / 10 } else { while_silent })
     }
 }
 

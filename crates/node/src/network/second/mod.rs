@@ -5,12 +5,12 @@
 //! that is under way.
 //!
 //! A *probe* is a knock for a connection that does not exist, which a witness answers without keeping
-//! anything. Its number is random for each witness and link, so no witness can answer for another.
+//! anything. Each has a random number, so no witness can answer for another, or before it is asked.
 
 mod chooser;
 mod socket;
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -32,6 +32,9 @@ use super::batches;
 use crate::config::SecondLink;
 use crate::lock;
 
+/// A link whose answers take longer counts as dead.
+const LONGEST_PROBE: Duration = Duration::from_secs(20);
+
 pub struct TwoLinks {
     reach: ReachId,
     period: Duration,
@@ -46,11 +49,19 @@ pub struct TwoLinks {
 struct State {
     chooser: Chooser,
     second: Result<Arc<Socket>>,
-    probe_ids: BTreeMap<NodeKey, [Id; 2]>,
+    /// Those that await an answer, the oldest first.
+    probes: VecDeque<Probe>,
     /// See [`socket::is_routed_by`].
     is_rerouted: bool,
     look_at_routes_at: Instant,
     logged: Option<Warning>,
+}
+
+struct Probe {
+    id: Id,
+    link: Link,
+    witness: NodeKey,
+    sent_at: Instant,
 }
 
 impl State {
@@ -73,7 +84,7 @@ impl TwoLinks {
         let state = Mutex::new(State {
             chooser: Chooser::new(settings.period, now),
             second: open(&either, &name),
-            probe_ids: BTreeMap::new(),
+            probes: VecDeque::new(),
             is_rerouted: false,
             look_at_routes_at: now,
             logged: None,
@@ -116,19 +127,23 @@ impl TwoLinks {
     /// Returns the witness whose probe the packet answers.
     fn hear(&self, link: Link, packet: &[u8]) -> Option<NodeKey> {
         let (id, mut state) = (Envelope::decode(packet)?.id, lock(&self.state));
-        let answerer = state.probe_ids.iter().find(|it| it.1[link as usize] == id).map(|it| *it.0);
-        state.chooser.hear(link, answerer, Instant::now());
-        answerer
+        let at = state.probes.iter().position(|it| (it.id, it.link) == (id, link));
+        let probe = at.and_then(|at| state.probes.remove(at)).map(|it| (it.witness, it.sent_at));
+        state.chooser.hear(link, probe, Instant::now());
+        probe.map(|(witness, _)| witness)
     }
 
     /// Probes, and changes links if need be. Returns when it must be called again at the latest.
     pub fn review(&self, transport: &mut Transport, now: Instant) -> Instant {
         let (contacts, state) = (Vec::from_iter(transport.contacts()), &mut *lock(&self.state));
-        let answering = contacts.iter().filter(|it| it.is_answering).count();
+        let is_quick = |it: &&Contact| it.round_trip <= Some(state.chooser.patience());
+        let answering = contacts.iter().filter(|it| it.is_answering).filter(is_quick).count();
         let former = state.chooser.in_use();
-        state.probe_ids.retain(|key, _| contacts.iter().any(|it| it.key == *key));
+        state.probes.retain(|it| {
+            now < it.sent_at + LONGEST_PROBE && contacts.iter().any(|to| to.key == it.witness)
+        });
         for link in state.chooser.review(Witnesses { all: contacts.len(), answering }, now) {
-            self.probe(link, &contacts, state);
+            self.probe(link, &contacts, state, now);
         }
         let has_moved = state.chooser.in_use() != former;
         if has_moved {
@@ -144,14 +159,14 @@ impl TwoLinks {
         state.chooser.review_at(now)
     }
 
-    fn probe(&self, link: Link, contacts: &[Contact], state: &mut State) {
+    fn probe(&self, link: Link, contacts: &[Contact], state: &mut State, now: Instant) {
         if link == Link::Second && !state.second.as_ref().is_ok_and(|it| it.is_still_of(&self.name))
         {
             state.second = open(&self.either, &self.name);
         }
         let knocks = Vec::from_iter(contacts.iter().filter_map(|contact| {
-            let ids = state.probe_ids.entry(contact.key);
-            let id = ids.or_insert_with(|| Link::BOTH.map(|_| Id::random()))[link as usize];
+            let id = Id::random();
+            state.probes.push_back(Probe { id, link, witness: contact.key, sent_at: now });
             let content = Content::Knock(Versions::SPOKEN);
             Some((contact.address?, Envelope { reach: self.reach, id, content }.encode()))
         }));

@@ -10,7 +10,7 @@ struct Scene {
     /// Without a level, the connections notice no failure.
     has_level: bool,
     round_trips: [Duration; 2],
-    answers: Vec<(Instant, Link, u8)>,
+    answers: Vec<(Instant, Link, u8, Instant)>,
     probes: [u32; 2],
 }
 
@@ -31,17 +31,19 @@ impl Scene {
         while self.now < began + Duration::from_secs_f64(seconds) {
             self.now += STEP;
             let (now, used) = (self.now, self.chooser.in_use());
-            for (_, link, witness) in self.answers.extract_if(.., |it| it.0 <= now) {
-                self.chooser.hear(link, Some(NodeKey([witness; 32])), now);
+            for (_, link, witness, sent_at) in self.answers.extract_if(.., |it| it.0 <= now) {
+                self.chooser.hear(link, Some((NodeKey([witness; 32]), sent_at)), now);
             }
             if reached[used as usize] > 0 {
                 self.chooser.hear(used, None, now);
             }
-            let answering = if self.has_level { reached[used as usize].into() } else { 4 };
+            let is_quick = self.round_trips[used as usize] <= self.chooser.patience();
+            let in_time = if is_quick { reached[used as usize].into() } else { 0 };
+            let answering = if self.has_level { in_time } else { 4 };
             for link in self.chooser.review(Witnesses { all: 4, answering }, now) {
                 self.probes[link as usize] += 1;
                 let at = now + self.round_trips[link as usize];
-                self.answers.extend((0..reached[link as usize]).map(|it| (at, link, it)));
+                self.answers.extend((0..reached[link as usize]).map(|it| (at, link, it, now)));
             }
             assert!(self.chooser.review_at(now) > now, "it would spin");
             if self.chooser.in_use() != used {
@@ -120,8 +122,18 @@ fn a_broken_second_link_is_found_while_it_is_idle() {
 }
 
 #[test]
-#[should_panic(expected = "it stays on the slow link")]
-fn known_issue_a_station_leaves_a_first_link_that_is_too_slow_for_its_epochs() {
+fn a_station_leaves_a_first_link_that_is_too_slow_for_its_epochs_until_it_is_quick_again() {
     let mut scene = Scene { round_trips: [100 * STEP, 2 * STEP], ..Scene::settled() };
-    assert!(!scene.run([4, 4], 60.0).is_empty(), "it stays on the slow link");
+    assert_eq!(scene.run([4, 4], 3600.0), [(Second, 2)]);
+    scene.round_trips[0] = 2 * STEP;
+    assert!(matches!(scene.run([4, 4], 600.0)[..], [(First, 30..=35)]));
+}
+
+#[test]
+fn a_slow_link_is_left_for_no_other_slow_one_and_is_better_than_none() {
+    let mut scene = Scene { round_trips: [60 * STEP, 50 * STEP], ..Scene::settled() };
+    assert_eq!(scene.run([4, 4], 60.0), []);
+    assert_eq!((scene.run([4, 4], 3600.0), scene.probes), (vec![], [720, 720]));
+    assert!(matches!(scene.run([0, 4], 600.0)[..], [(Second, ..15)]));
+    assert!(matches!(scene.run([4, 0], 600.0)[..], [(First, ..15)]));
 }
