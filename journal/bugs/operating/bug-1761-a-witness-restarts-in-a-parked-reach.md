@@ -12,5 +12,4 @@
 
 **Cost.** True advice of those kinds shows in a parked reach only after a turn's first epoch.
 
-**Still open.** The stations notice the restart only at their next knock or the next waking, which is up to 20 s later (`known_issue_a_parked_station_finds_a_restarted_witness_within_two_epochs`). That loses epochs only if the reach would be served meanwhile and the other witnesses send no notice, as when all five restart.
-No fix was built. A witness knows no station's address after a start, and knocks at the usual rate would treble the packets of a parked reach.
+**What was left** is mended in [bug 2160](bug-2160-a-restart-beside-parked-reaches.md).

@@ -83,17 +83,18 @@ fn l2_a_witness_that_restarts_in_a_parked_reach_advises_nothing_and_votes_in_the
 
 /// `/healthz` waits for this.
 #[test]
-#[should_panic(expected = "it waits for the turn")]
-fn known_issue_a_witness_that_restarts_in_a_parked_reach_catches_up_before_the_turn() {
+fn l2_a_witness_that_restarts_in_a_parked_reach_catches_up_before_the_turn() {
     let (mut world, witnesses) = calm_world();
     park(&mut world, &witnesses);
     world.run_epochs(2);
     world.restart(witnesses[0]);
     let has_caught_up = |world: &World| world.node(witnesses[0]).status().unwrap().caught_up;
-    world.run_epochs(12);
-    let is_in_time = has_caught_up(&world);
+    world.run_epochs(2);
+    assert!(has_caught_up(&world), "it waits for the turn");
+    world.run_epochs(10);
+    assert_eq!(world.outlook(witnesses[0]).is_on_time, None, "it takes the others for awake");
     wake(&mut world, &witnesses[1..]);
     world.run_epochs(3);
     assert!(has_caught_up(&world));
-    assert!(is_in_time, "it waits for the turn");
+    world.assert_promises_kept();
 }

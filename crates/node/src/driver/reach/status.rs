@@ -151,8 +151,10 @@ impl Reach {
         if let (Some(end), None) = (told.spent_from, self.showing.is_spent) {
             self.showing.is_spent = self.archive.is_all_decided_by_pages(end);
         }
+        let outlook = self.machine.outlook();
         basin_archive::Status {
             caught_up: told.caught_up,
+            is_parked: self.seat.is_some() && (outlook.is_parked || outlook.is_on_time.is_none()),
             good_until: Some(
                 Instant::now() + self.epochs_between_summaries() * self.period() + SLACK,
             ),
