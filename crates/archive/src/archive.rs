@@ -22,6 +22,7 @@ use crate::challenge::Challenges;
 use crate::crowding::Crowding;
 use crate::gains::GainSubscribers;
 use crate::kept_rosters::Keeping;
+use crate::latest_bound::LatestBound;
 use crate::present::Rounds;
 use crate::reports::{ReportFiles, Reports};
 use crate::retention::Retention;
@@ -39,7 +40,7 @@ pub struct Status {
     pub caught_up: bool,
     /// It is a relay, and a quorum of witnesses could be signing without its hearing any of them.
     pub is_cut_off: bool,
-    /// It is a relay, and so many witnesses say that they have parked the reach that it cannot sign (L2).
+    /// This witness has parked the reach, or so many say that they have that it cannot sign (L2).
     pub is_parked: bool,
     /// A station or witness that has not told its status again by then is stuck, as on a stalled disk.
     pub good_until: Option<Instant>,
@@ -115,6 +116,7 @@ struct Shared {
     scrub_place: Mutex<Option<Epoch>>,
     changes: watch::Sender<()>,
     gain_subscribers: GainSubscribers,
+    latest_bound: LatestBound,
     revision: AtomicU64,
     key_revision: AtomicU64,
 }
@@ -152,6 +154,7 @@ impl Archive {
             scrub_place: Mutex::default(),
             changes: watch::Sender::new(()),
             gain_subscribers: GainSubscribers::default(),
+            latest_bound: LatestBound::default(),
             revision: AtomicU64::new(0),
             key_revision: AtomicU64::new(0),
         })))
@@ -213,6 +216,10 @@ impl Archive {
 
     pub(crate) fn crowding(&self) -> &Crowding {
         &self.0.crowding
+    }
+
+    pub(crate) fn latest_bound(&self) -> &LatestBound {
+        &self.0.latest_bound
     }
 
     pub(crate) fn gain_subscribers(&self) -> &GainSubscribers {
@@ -426,7 +433,8 @@ impl Archive {
     /// The newest signed outcome.
     pub fn latest(&self) -> Option<OutcomeJson> {
         let (epoch, outcome) = self.0.store.newest_signed().filter(|_| !self.lacks_rosters())?;
-        Some(self.json(epoch, Some(outcome)))
+        let bound_mm = outcome.level_mm().and_then(|it| self.bound_of_the_latest(epoch, it));
+        Some(OutcomeJson { bound_mm, ..self.json_without_bound(epoch, Some(outcome)) })
     }
 
     /// `None` until the key is published.

@@ -30,6 +30,7 @@ impl Archive {
     }
 
     pub(crate) fn note_gains(&self, epochs: impl IntoIterator<Item = Epoch> + Clone) {
+        self.latest_bound().forget_if_among(epochs.clone());
         lock(&self.gain_subscribers().0)
             .retain(|it| it.upgrade().map(|it| lock(&it).extend(epochs.clone())).is_some());
     }

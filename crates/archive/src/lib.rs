@@ -15,6 +15,7 @@ mod disk;
 pub mod durable;
 mod gains;
 mod kept_rosters;
+mod latest_bound;
 mod leaps;
 mod present;
 mod reports;

@@ -276,7 +276,7 @@ mod tests {
                 .1,
                 pacer: None,
                 places: Mutex::new(Places::new(limits)).into(),
-                threads: Threads::start(0, limits, false).unwrap(),
+                threads: Threads::start(0, limits, crate::threads::Role::Relay).unwrap(),
                 progress: Progress::default(),
             };
             tokio::spawn(Arc::new(connection).serve(socket));

@@ -145,7 +145,7 @@ impl Progress {
     {
         let woken = Arc::new(Woken::default());
         while let Some(queue) = self.queue() {
-            let goes_aside = lock(&self.0).may_read_the_disk && !threads.are_the_callers();
+            let goes_aside = lock(&self.0).may_read_the_disk;
             let (progress, wakes, running) = (self.clone(), woken.clone(), threads.clone());
             let turn = move || {
                 // A timer panics if it is polled after its runtime has stopped.

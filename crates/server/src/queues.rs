@@ -80,7 +80,7 @@ impl Queue {
         done.ok().map(|(result, _)| result)
     }
 
-    /// For work that reads no disk, since a change of threads halves its rate. And for a server that has one thread.
+    /// For work that reads no disk, since a change of threads halves its rate.
     pub async fn run_here<T>(&self, work: impl FnOnce() -> T) -> T {
         let is_free = self.of_kind.available_permits() > 0;
         let _turn = self.of_kind.acquire().await;

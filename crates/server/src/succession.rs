@@ -15,7 +15,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::coop::unconstrained;
 
 use super::connections::Offer;
-use super::threads::Threads;
+use super::threads::{Role, Threads};
 use super::{Api, Server, connections, passed_reports, present, router, stream, upkeep};
 
 impl Server {
@@ -31,8 +31,12 @@ impl Server {
         mut successors: UnboundedReceiver<Self>,
     ) -> io::Result<()> {
         listener.set_nonblocking(true)?;
-        let is_a_witness = !self.api.is_relay() && !self.api.is_station;
-        let threads = Threads::start(self.api.cores, self.limits, is_a_witness)?;
+        let role = match self.api.is_station {
+            true => Role::Station,
+            false if self.api.is_relay() => Role::Relay,
+            false => Role::Witness,
+        };
+        let threads = Threads::start(self.api.cores, self.limits, role)?;
         let (mut api, offer) = self.into_offer();
         let (offer, offered) = watch::channel(offer);
         let mut work = FuturesUnordered::new();

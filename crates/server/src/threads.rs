@@ -36,6 +36,14 @@ pub fn time_that_gives_way() -> Duration {
     threads.iter().filter_map(ran).sum()
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    /// Its few clients share one thread, and a pool for what may read the disk.
+    Station,
+    Witness,
+    Relay,
+}
+
 /// They stop once the last clone is dropped.
 #[derive(Clone)]
 pub struct Threads {
@@ -45,14 +53,14 @@ pub struct Threads {
     pub streams: Handle,
     /// Makes and sends all other answers, on its pool if they may read the disk.
     pub bulk: Handle,
-    running: Arc<Running>,
+    _running: Arc<Running>,
 }
 
 struct Running(Vec<Runtime>);
 
 impl Threads {
     /// Each kind of work may keep so many cores busy. With none, all runs on the caller's runtime.
-    pub fn start(cores: usize, limits: Limits, is_a_witness: bool) -> io::Result<Self> {
+    pub fn start(cores: usize, limits: Limits, role: Role) -> io::Result<Self> {
         let mut running = Running(Vec::new());
         let spare = (limits.memory_bytes / 64 / STACK_BYTES).min(MOST_SPARE_THREADS);
         let mut start = |name, threads, pool: usize, gives_way: bool| {
@@ -74,16 +82,15 @@ impl Threads {
             running.0.push(runtime);
             io::Result::Ok(handle)
         };
-        Ok(Self {
-            prompt: start("http-prompt", cores, 1, false)?,
-            streams: start("http-streams", cores, 1, false)?,
-            bulk: start("http-bulk", cores, cores + 1, is_a_witness)?,
-            running: running.into(),
-        })
-    }
-
-    pub fn are_the_callers(&self) -> bool {
-        self.running.0.is_empty()
+        let [prompt, streams, bulk] = match role {
+            Role::Station => std::array::repeat(start("http-station", cores, cores + 2, false)?),
+            Role::Witness | Role::Relay => [
+                start("http-prompt", cores, 1, false)?,
+                start("http-streams", cores, 1, false)?,
+                start("http-bulk", cores, cores + 1, role == Role::Witness)?,
+            ],
+        };
+        Ok(Self { prompt, streams, bulk, _running: running.into() })
     }
 }
 
@@ -122,9 +129,9 @@ mod tests {
     #[tokio::test]
     async fn l1_only_a_witnesss_bulk_threads_give_way() {
         let niceness = || getpriority_process(None).unwrap();
-        for is_a_witness in [false, true] {
-            let threads = Threads::start(1, Limits::LOCAL, is_a_witness).unwrap();
-            let bulk = (niceness() + BULK_NICENESS * i32::from(is_a_witness)).min(19);
+        for role in [Role::Station, Role::Witness, Role::Relay] {
+            let threads = Threads::start(1, Limits::LOCAL, role).unwrap();
+            let bulk = (niceness() + BULK_NICENESS * i32::from(role == Role::Witness)).min(19);
             let Threads { prompt, streams, .. } = &threads;
             for (kind, expected) in
                 [(prompt, niceness()), (streams, niceness()), (&threads.bulk, bulk)]
@@ -137,7 +144,7 @@ mod tests {
 
     #[tokio::test]
     async fn l1_the_time_of_a_witnesss_bulk_answers_is_told_apart() {
-        let threads = Threads::start(1, Limits::LOCAL, true).unwrap();
+        let threads = Threads::start(1, Limits::LOCAL, Role::Witness).unwrap();
         let work = || {
             while rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).tv_nsec
                 < 30_000_000

@@ -144,10 +144,9 @@ async fn scrubbing_finds_damage_in_a_reach_while_another_hangs() {
 }
 
 #[test]
-#[should_panic(expected = "it is held up")]
-fn known_issue_a_station_answers_its_dam_while_a_read_of_its_history_hangs() {
+fn a_station_answers_its_dam_while_a_read_of_its_history_hangs() {
     let _running;
-    let (listener, reach, began) = (listen("127.0.0.1:0").unwrap(), Reach::hung(1), Instant::now());
+    let (listener, reach) = (listen("127.0.0.1:0").unwrap(), Reach::hung(1));
     let address = listener.local_addr().unwrap();
     _running = Server::new([reach.archive.clone()], Limits::node(1)).for_station().spawn(listener);
     let is_answered_within = |patience| {
@@ -161,7 +160,7 @@ fn known_issue_a_station_answers_its_dam_while_a_read_of_its_history_hangs() {
     };
     assert!(is_answered_within(PATIENCE), "nothing hangs yet");
     let _clients = reach.ask_for_history(address);
-    while began.elapsed() < PATIENCE {
+    for _ in 0..15 {
         assert!(is_answered_within(Duration::from_secs(10)), "it is held up");
         sleep(HEAD_START);
     }

@@ -12,4 +12,4 @@
 
 **Cost.** With 2,000 clients on a busy machine, `history.csv` fell from 249 to 195 MB/s, long ranges from 298 to 158 MB/s, and short ranges from 6,700 to 4,600 a second. Residents' pages lost half their rate too, so a shared answer now goes to the pool only to be built (33,000 a second before, 37,000 after).
 
-**Still open.** A station has one thread for its answers: `known_issue_a_station_answers_its_dam_while_a_read_of_its_history_hangs`. An answer that reads all reaches waits for each.
+**Still open.** A station's part is mended in [bug 2161](bug-2161-a-hung-read-silenced-a-station.md). An answer that reads all reaches waits for each.

@@ -8,7 +8,7 @@
 
 **Fix.** That lookup, and those of old outcomes, run on the disk threads. While any work on a reach's files has lasted over 10 s, the reach gives up its shared turns, and takes no more until such work ends. The first version waited until none was overdue, after 3 s. A test of the fixes showed that a relay with syncs of 4 s then never fetched history.
 
-**Still open.** `latest` reads the disk for its bound if the reading's reports are not in memory: `known_issue_the_latest_reading_of_a_stopped_reach_needs_no_disk`. Keeping those reports in memory has not been tried.
+`latest` still read the disk for its bound, which is [bug 2161](bug-2161-a-hung-read-silenced-a-station.md).
 
 **Tests.** `test_a_relay_follows_a_reach_while_the_reads_of_another_hang`, and `a_reach_whose_disk_hangs_gives_its_turn_away_and_takes_no_more`.
 

@@ -87,7 +87,7 @@ impl Archive {
         self.held_reports().files.get().map(|(files, _)| files)
     }
 
-    fn is_a_relays(&self) -> bool {
+    pub(crate) fn is_a_relays(&self) -> bool {
         self.held_reports().files.get().is_some_and(|(_, keeper)| *keeper == Keeper::Relay)
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Only the reports of an epoch's own roster count, on that roster's scale.
 
-use basin_reading::{Bracket, Epoch, Reported};
+use basin_reading::{Bracket, Epoch, Reported, SignedReport};
 use tokio::sync::watch;
 
 use super::by_seat;
@@ -11,9 +11,12 @@ use crate::Archive;
 impl Archive {
     /// `None` without any report. It may read the disk, unless the epoch's reports are in memory.
     pub fn reported(&self, epoch: Epoch) -> Option<Reported> {
-        let reports = Some(self.reports(epoch)).filter(|it| !it.is_empty())?;
-        let roster = self.roster_at(epoch)?;
-        let levels = by_seat(&roster, &reports).map(|(_, it)| (it.station, it.level_mm));
+        self.reported_by(epoch, &self.reports(epoch))
+    }
+
+    pub(crate) fn reported_by(&self, epoch: Epoch, reports: &[SignedReport]) -> Option<Reported> {
+        let roster = self.roster_at(epoch).filter(|_| !reports.is_empty())?;
+        let levels = by_seat(&roster, reports).map(|(_, it)| (it.station, it.level_mm));
         Reported::of(levels, roster.quorum(), 0)
     }
 

@@ -247,13 +247,13 @@ fn reports_go_after_a_week_and_those_of_a_flood_after_their_own_time() {
 
 /// `latest` is answered on the threads that read every request.
 #[test]
-#[should_panic(expected = "it waits for the disk")]
-fn known_issue_the_latest_reading_of_a_stopped_reach_needs_no_disk() {
+fn the_latest_reading_of_a_stopped_reach_needs_no_disk() {
     let rig = Rig::new(Group::unhurried(), 100);
     let (node, epoch, dir) = (&rig.witnesses[0], rig.first_epoch, tempfile::tempdir().unwrap());
     node.learn(&rig.rosters);
     node.archive.keep_reports_in(dir.path(), 30).unwrap();
     node.record(&[rig.group.reading_of(epoch, 1450)]);
+    assert_eq!(node.archive.latest().unwrap().bound_mm, None);
     node.archive.record_reports(epoch, &doubtful(&rig, epoch)).unwrap();
     assert_eq!(node.archive.latest().unwrap().bound_mm, Some(450));
     for file in Vec::from_iter(dir.path().read_dir().unwrap().map(|it| it.unwrap().path())) {
