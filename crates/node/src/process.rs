@@ -23,8 +23,8 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::low_level::pipe;
 
 pub use self::allocator::{restart_on_huge_pages, restart_with};
-pub use self::limits::Allowance;
 pub(crate) use self::limits::allowed_cores;
+pub use self::limits::{Allowance, Needs};
 pub use self::logging::{flush_log, note, start_logging};
 pub(crate) use self::original::exit_if_a_copy;
 pub use self::stop_log::StopLog;

@@ -5,13 +5,14 @@
 use std::num::NonZeroU32;
 
 use basin_api::client::Client;
-use basin_node::Allowance;
+use basin_node::{Allowance, Needs};
 use basin_server::{Limits, STACK_BYTES};
 use rlimit::Resource;
 
 use crate::sweep::WINDOWS_AT_ONCE;
 
 const MIB: usize = 1 << 20;
+const USUAL_WITNESSES: usize = 5;
 const MAX_CORES: usize = 4;
 /// The program's own data, answers while they are built, and what the allocator cannot reuse.
 const BASE_BYTES: usize = 8 * MIB;
@@ -80,22 +81,41 @@ impl Budget {
         each.clamp(LEAST_REQUESTS_PER_SERVER, Client::MOST_REQUESTS_PER_SERVER)
     }
 
-    /// What is left for clients.
-    pub fn limits(self, following @ Following { reaches, streams, servers }: Following) -> Limits {
-        let Allowance { files, memory_bytes } = self.allowed;
+    /// What following takes.
+    fn own(self, following @ Following { reaches, streams, servers }: Following) -> Allowance {
         let requests = servers * self.requests_per_server(following);
-        let own_files = BASE_FILES
+        let files = BASE_FILES
             + self.disk_threads() * FILES_PER_WRITE
             + streams
             + requests * FILES_PER_REQUEST;
         let threads = 4 * self.cores + self.disk_threads();
-        let own_bytes =
+        let memory_bytes =
             BASE_BYTES + threads * STACK_BYTES + reaches * REACH_BYTES + requests * REQUEST_BYTES;
-        let (memory_mib, needed_mib) =
-            (memory_bytes / MIB, (own_bytes + LEAST_CLIENT_BYTES).div_ceil(MIB));
-        if memory_mib < needed_mib {
-            tracing::warn!(memory_mib, needed_mib, reaches, "too little memory: raise the limit");
-        }
+        Allowance { files, memory_bytes }
+    }
+
+    /// Before the reaches are opened, so it takes each to have the usual witnesses.
+    pub fn needs(self, reaches: usize, peers: usize) -> Needs {
+        let servers = USUAL_WITNESSES + peers;
+        let own = self.own(Following { reaches, streams: reaches * servers, servers });
+        let advised = Allowance {
+            files: own.files + Limits::WAITING + Limits::node(1).connections,
+            memory_bytes: own.memory_bytes + LEAST_CLIENT_BYTES,
+        };
+        // Its runtimes' files and stacks, and for each reach one stream and its rosters.
+        let memory_bytes = BASE_BYTES + (4 * self.cores + LEAST_DISK_THREADS) * STACK_BYTES;
+        let least = Allowance {
+            files: 40 + reaches,
+            memory_bytes: memory_bytes + reaches * REACH_BYTES / 4,
+        };
+        Needs { reaches, least, advised }
+    }
+
+    /// What is left for clients.
+    pub fn limits(self, following: Following) -> Limits {
+        let Allowance { files, memory_bytes } = self.allowed;
+        let Allowance { files: own_files, memory_bytes: own_bytes } = self.own(following);
+        let memory_mib = memory_bytes / MIB;
         let limits = Limits {
             connections: self.allowed.connections(own_files, Limits::node(1).connections),
             bytes_per_second: None,

@@ -10,7 +10,7 @@ use std::{fs, io, process};
 use axum::Router;
 use basin_archive::Archive;
 use basin_node::config::opener::{LOOK_FOR_REACHES_EVERY, Opener};
-use basin_node::{AddressBook, Upkeep};
+use basin_node::{AddressBook, Charters, Upkeep};
 use basin_reading::warning::Warning;
 use basin_residents::{AlertMemory, Residents};
 use basin_server::{Limits, Request, Server};
@@ -97,6 +97,8 @@ impl Relay {
         &mut self,
         Config { charters, residents, peers, .. }: &Config,
     ) -> Result<(), RelayError> {
+        let needs = self.budget.needs(Charters::count(charters), peers.len());
+        needs.check().map_err(|error| RelayError::Limit(error.to_string()))?;
         self.config.peers.clone_from(peers);
         let opened = self.opener.open_new(charters);
         self.reaches.extend(opened.map_err(|error| RelayError::Charter(error.to_string()))?);

@@ -67,6 +67,8 @@ pub enum RelayError {
     Invalid { path: PathBuf, problem: String },
     #[error("{0}")]
     Charter(String),
+    #[error("{0}")]
+    Limit(String),
     #[error("cannot listen on {address}: {error}")]
     Listen { address: String, error: io::Error },
     #[error(transparent)]

@@ -17,6 +17,7 @@ mod hosts;
 mod interrupted;
 mod joining;
 mod lifecycle;
+mod limits;
 mod misleading;
 mod moves;
 mod operators;

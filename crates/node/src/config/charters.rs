@@ -48,7 +48,7 @@ impl Charters {
     }
 
     /// How many files are listed, sound or not.
-    pub(crate) fn count(listed: &[PathBuf]) -> usize {
+    pub fn count(listed: &[PathBuf]) -> usize {
         try_each(listed, |_| Ok(())).0.len()
     }
 

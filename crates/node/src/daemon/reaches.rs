@@ -1,5 +1,6 @@
 //! The reaches that a node has opened. A witness gains more on SIGHUP, and when a faulty disk comes back.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,10 +10,12 @@ use basin_reading::NodeKey;
 use tracing::{info, warn};
 
 use super::{Plan, Served, member};
+use crate::Charters;
 use crate::WitnessConfig;
 use crate::config::opener::{LOOK_FOR_REACHES_EVERY, Opener};
 use crate::driver::Mail;
 use crate::pool::Scheduler;
+use crate::process::Needs;
 
 pub struct Reaches {
     pub served: Vec<Served>,
@@ -26,6 +29,9 @@ pub type Serve<'a> = &'a dyn Fn(&[Served]);
 
 impl Reaches {
     pub fn open(plan: &Plan, own: Option<NodeKey>, scheduler: &Arc<Scheduler>) -> Result<Self> {
+        if plan.role == Role::Witness {
+            require_room_for(&plan.charters)?;
+        }
         let (copy, scheduler) = (plan.clone(), Arc::clone(scheduler));
         let identity = plan.identity.clone();
         let pinned = move |reach| {
@@ -47,9 +53,9 @@ impl Reaches {
         if plan.role == Role::Station {
             return info!("SIGHUP is ignored: a station reads its configuration only as it starts");
         }
-        match WitnessConfig::load(&plan.config_path)
-            .and_then(|it| self.opener.open_new(&it.charters))
-        {
+        match WitnessConfig::load(&plan.config_path).and_then(|it| {
+            require_room_for(&it.charters).and_then(|()| self.opener.open_new(&it.charters))
+        }) {
             Ok(opened) => {
                 info!(new_reaches = opened.len(), "reloaded");
                 self.add(opened, serve);
@@ -84,4 +90,8 @@ impl Reaches {
             && !self.opener.lacks_a_reach()
             && self.served.iter().all(|it| it.archive.status().is_spent)
     }
+}
+
+fn require_room_for(charters: &[PathBuf]) -> Result<()> {
+    Needs::of_a_witness(Charters::count(charters)).check()
 }

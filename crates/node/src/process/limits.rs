@@ -3,9 +3,12 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use anyhow::{Result, ensure};
 use basin_server::Limits;
 use rustix::process::{Resource, getrlimit};
+use tracing::warn;
 
+const MIB: usize = 1 << 20;
 /// What a node has open besides its reaches' files and its clients: its sockets, its log and the writes under way.
 const BASE_FILES: usize = 96;
 /// Its socket, its state and the files that it is writing.
@@ -20,28 +23,103 @@ pub struct Allowance {
     pub memory_bytes: usize,
 }
 
-impl Allowance {
-    pub fn of_this_process() -> Self {
-        let size = |it: Option<u64>| it.and_then(|it| it.try_into().ok()).unwrap_or(usize::MAX);
-        let rlimits = [Resource::Data, Resource::As].map(|it| getrlimit(it).current);
-        let memory = rlimits.into_iter().chain([memory_limit(Path::new("/"))]).flatten().min();
-        Self { files: size(getrlimit(Resource::Nofile).current), memory_bytes: size(memory) }
+/// What a role needs for its reaches.
+pub struct Needs {
+    pub reaches: usize,
+    /// With less it cannot run at all, however small its reaches are.
+    pub least: Allowance,
+    /// With this it has room for reaches of 30 stations, and for a few clients.
+    pub advised: Allowance,
+}
+
+impl Needs {
+    pub fn of_a_witness(reaches: usize) -> Self {
+        // It keeps a socket and two logs of each reach, and has used 0.6 MiB for one of six stations.
+        let least =
+            Allowance { files: 24 + 3 * reaches, memory_bytes: 12 * MIB + reaches * MIB / 3 };
+        let files = own_files(reaches) + Limits::WAITING + least_connections(reaches);
+        Self {
+            reaches,
+            least,
+            advised: Allowance { files, memory_bytes: (24 + 3 * reaches) * MIB },
+        }
     }
 
-    /// How many clients fit beside the process's own files. With room for under `least`, it warns and takes so many.
-    pub fn connections(self, own_files: usize, least: usize) -> usize {
-        let (files, needed) = (self.files, own_files + Limits::WAITING + least);
-        if files < needed {
-            tracing::warn!(files, needed, "too few file descriptors: raise the limit (ulimit -n)");
+    /// Before the reaches are opened: refuses what this process cannot bear, and warns of what it may not.
+    pub fn check(&self) -> Result<()> {
+        self.require(Allowance::by_rlimits())?;
+        self.warn_of(Allowance::of_this_process());
+        // A failed allocation ends the process at once.
+        super::flush_log();
+        Ok(())
+    }
+
+    fn require(&self, allowed: Allowance) -> Result<()> {
+        let Self { reaches, least, advised } = self;
+        let reaches = format!("{reaches} {}", if *reaches == 1 { "reach" } else { "reaches" });
+        ensure!(
+            allowed.files >= least.files,
+            "too few file descriptors for {reaches}: the limit is {}. Raise it to {} (LimitNOFILE, or ulimit -n)",
+            allowed.files,
+            advised.files
+        );
+        ensure!(
+            allowed.memory_bytes >= least.memory_bytes,
+            "too little memory for {reaches}: the limit is {} MiB. Raise it to {} MiB (LimitDATA and LimitAS, or ulimit -d and -v)",
+            allowed.memory_bytes / MIB,
+            advised.memory_bytes.div_ceil(MIB)
+        );
+        Ok(())
+    }
+
+    fn warn_of(&self, Allowance { files, memory_bytes }: Allowance) {
+        let Self { reaches, advised, .. } = *self;
+        if files < advised.files {
+            let needed = advised.files;
+            warn!(files, needed, reaches, "too few file descriptors: raise the limit (ulimit -n)");
         }
-        least + files.saturating_sub(needed)
+        if memory_bytes < advised.memory_bytes {
+            let (memory_mib, needed_mib) = (memory_bytes / MIB, advised.memory_bytes.div_ceil(MIB));
+            warn!(memory_mib, needed_mib, reaches, "too little memory: raise the limit");
+        }
+    }
+}
+
+fn own_files(reaches: usize) -> usize {
+    BASE_FILES + FILES_PER_REACH * reaches
+}
+
+/// Two relays' streams, and their requests.
+fn least_connections(reaches: usize) -> usize {
+    Limits::LOCAL.connections + 3 * reaches
+}
+
+fn size(limit: Option<u64>) -> usize {
+    limit.and_then(|it| it.try_into().ok()).unwrap_or(usize::MAX)
+}
+
+impl Allowance {
+    pub fn of_this_process() -> Self {
+        let Self { files, memory_bytes } = Self::by_rlimits();
+        Self { files, memory_bytes: memory_bytes.min(size(memory_limit(Path::new("/")))) }
+    }
+
+    /// A process can live beyond a control group's limit by swapping, but not beyond these.
+    fn by_rlimits() -> Self {
+        let limit = |resource| size(getrlimit(resource).current);
+        let memory_bytes = limit(Resource::Data).min(limit(Resource::As));
+        Self { files: limit(Resource::Nofile), memory_bytes }
+    }
+
+    /// How many clients fit beside the process's own files. It takes `least` in any case.
+    pub fn connections(self, own_files: usize, least: usize) -> usize {
+        self.files.saturating_sub(own_files + Limits::WAITING).max(least)
     }
 
     /// For the clients of a station or witness, who must leave it the means to save and to sign.
     pub fn limits_of_a_node(self, reaches: usize) -> Limits {
-        let (wanted, own_files) = (Limits::node(reaches), BASE_FILES + FILES_PER_REACH * reaches);
-        // Two relays' streams, and their requests.
-        let room = self.connections(own_files, Limits::LOCAL.connections + 3 * reaches);
+        let wanted = Limits::node(reaches);
+        let room = self.connections(own_files(reaches), least_connections(reaches));
         let memory_bytes = (self.memory_bytes / 4).max(LEAST_CLIENT_BYTES);
         Limits { connections: wanted.connections.min(room), memory_bytes, ..wanted }
     }
@@ -106,6 +184,15 @@ mod tests {
         assert!(limits(1024).connections + Limits::WAITING < 1024 - FILES_PER_REACH * 64);
         assert_eq!(limits(4096).connections, Limits::node(64).connections);
         assert_eq!(limits(4096).memory_bytes, 1 << 28);
+    }
+
+    #[test]
+    fn a_witness_is_refused_no_limit_within_which_one_has_run() {
+        for (reaches, files, mib) in [(24, 147, 88), (32, 210, 71), (1040, usize::MAX, 625)] {
+            Needs::of_a_witness(reaches)
+                .require(Allowance { files, memory_bytes: mib * MIB })
+                .unwrap();
+        }
     }
 
     #[test]
