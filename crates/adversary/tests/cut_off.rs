@@ -466,20 +466,62 @@ fn a_station_that_was_swapped_out_in_an_outage_gives_its_record_before_it_leaves
     }
 }
 
-#[test]
-fn a_leaver_whose_record_nobody_takes_erases_its_share_at_once_and_its_identity_after_a_day() {
-    let mut world = World::signing(Plan::of(6, 5));
+/// It has erased its share, and no witness has taken its record.
+fn a_leaver_with_a_crest() -> (World, Rc<Cell<bool>>) {
+    let mut world = World::new(Plan { period_ms: 600_000, ..Plan::of(6, 5) });
+    world.run_epochs(6);
     cut_off(&mut world);
-    world.run_epochs(2 * MINUTE_EPOCHS);
+    world.set_gauge(STATION, |_| Some(7000));
+    world.run_epochs(4);
     let heir = world.add_node(Role::Station);
-    assert!(world.swap(STATION, heir, 120_000).is_some());
-    assert!(world.retire_without(&[STATION], 120_000));
-    world.lose(|_, message| matches!(message, Message::LateReports(_)));
+    assert!(world.swap(STATION, heir, DAY_MS).is_some());
+    assert!(world.retire_without(&[STATION], DAY_MS));
+    let is_deaf = Rc::new(Cell::new(true));
+    let deaf = is_deaf.clone();
+    world.lose(move |_, message| deaf.get() && matches!(message, Message::LateReports(_)));
     reconnect(&mut world);
     world.run_epochs(20);
     assert!(world.node(STATION).is_up() && !world.holds_share(STATION));
     (1..world.nodes().len()).for_each(|id| world.crash(id));
-    assert!(world.run_until(DAY_MS, |it| !it.node(STATION).is_up()));
+    (world, is_deaf)
+}
+
+#[test]
+fn a_leaver_whose_record_nobody_takes_erases_its_share_at_once_and_its_identity_after_60_days() {
+    let (mut world, _) = a_leaver_with_a_crest();
+    assert!(world.run_until(60 * DAY_MS, |it| !it.node(STATION).is_up()));
+}
+
+#[test]
+fn a_leaver_gives_its_record_to_witnesses_that_were_away_for_days() {
+    let (mut world, is_deaf) = a_leaver_with_a_crest();
+    world.run_for_ms(3 * DAY_MS);
+    is_deaf.set(false);
+    (1..world.nodes().len()).for_each(|id| world.start(id));
+    let stored = watch_the_crest(&mut world);
+    world.run_epochs(20);
+    assert!(stored.borrow().len() >= 3, "the crest is lost");
+    assert!(!world.node(STATION).is_up(), "it keeps its identity");
+}
+
+#[test]
+fn a_leaver_whose_clock_stays_slow_dates_its_record_by_the_witnesses() {
+    let mut world = World::signing(Plan::of(6, 5));
+    let (_signed, stored) = (watch(&mut world), watch_the_crest(&mut world));
+    cut_off(&mut world);
+    world.crash(STATION);
+    world.run_for_ms(100_000);
+    world.set_clock(STATION, -100_000);
+    world.start(STATION);
+    let crest = flood(&mut world);
+    let heir = world.add_node(Role::Station);
+    assert!(world.swap(STATION, heir, 120_000).is_some());
+    assert!(world.retire_without(&[STATION], 120_000));
+    world.run_epochs(3 * MINUTE_EPOCHS);
+    reconnect(&mut world);
+    world.run_epochs(40);
+    let dates = Vec::from_iter(stored.borrow().values().copied());
+    assert!(dates.len() >= 3 && dates.iter().all(|it| it.abs_diff(crest) <= 1), "{dates:?}");
 }
 
 #[test]
@@ -530,8 +572,7 @@ fn levels_that_a_slow_clock_has_dated_in_an_outage_get_their_true_dates() {
 
 /// The disk is from the end of the outage, and is put back before the crest has been sent.
 #[test]
-#[should_panic(expected = "the crest is lost")]
-fn known_issue_a_station_that_is_put_back_sends_the_rest_of_its_record() {
+fn a_station_that_is_put_back_sends_the_rest_of_its_record() {
     let mut world = World::signing(Plan::of(6, 5));
     let (signed, stored) = (watch(&mut world), watch_the_crest(&mut world));
     cut_off(&mut world);
@@ -562,4 +603,45 @@ fn an_old_disk_from_the_time_of_a_fast_clock_makes_no_second_report() {
     world.restart_after(STATION, Loss::PutBack, old);
     let last = world.run_epochs(12).end - 1;
     assert!(signed.borrow().all.contains_key(&last));
+}
+
+/// Without a battery, a clock may also start from when it was last saved, or from 1970.
+#[test]
+fn a_clock_that_starts_before_the_last_report_loses_no_crest() {
+    for slow_ms in [600_000, 1_230_000, 3_600_000, 400 * DAY_MS as i64, i64::MAX] {
+        let mut world = World::signing(Plan::of(6, 5));
+        let (signed, stored) = (watch(&mut world), watch_the_crest(&mut world));
+        cut_off(&mut world);
+        world.crash(STATION);
+        world.set_clock(STATION, -slow_ms.min(world.now_ms() as i64 - 60_000));
+        world.start(STATION);
+        let crest = flood(&mut world);
+        world.set_clock(STATION, 0);
+        reconnect(&mut world);
+        world.run_epochs(30);
+        let dates = Vec::from_iter(stored.borrow().values().copied());
+        assert!(dates.len() >= 3 && dates.iter().all(|it| *it == crest), "{slow_ms}: {dates:?}");
+        assert!(signed.borrow().late.len() >= 20, "{slow_ms}: minutes are lacking");
+    }
+}
+
+/// The lost disk takes a higher level for epochs that come again, and reports those.
+#[test]
+fn an_old_disk_from_before_the_clock_went_back_makes_no_second_report() {
+    for loss in [Loss::PutBack, Loss::Snapshot] {
+        let (mut world, count) = (World::signing(Plan::of(6, 5)), Cell::new(1000));
+        world.set_gauge(STATION, move |_| Some(count.replace(count.get() + 1)));
+        let signed = watch(&mut world);
+        cut_off(&mut world);
+        world.run_epochs(5 * MINUTE_EPOCHS);
+        let old = world.node(STATION).disk.clone();
+        world.set_clock(STATION, -WRONG_MS / 2);
+        world.run_epochs(3 * MINUTE_EPOCHS);
+        world.set_clock(STATION, 0);
+        reconnect(&mut world);
+        world.run_epochs(20);
+        world.restart_after(STATION, loss, old);
+        let last = world.run_epochs(20).end - 1;
+        assert!(signed.borrow().all.contains_key(&last));
+    }
 }

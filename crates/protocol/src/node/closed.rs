@@ -13,7 +13,7 @@ use crate::machine::{Action, Event, Severity};
 use crate::offence::Offence;
 use crate::view::View;
 use crate::voucher::Message::Want;
-use crate::wire::Message;
+use crate::wire::{LateReports, Message};
 
 /// A node's way from the closing to its rest. Its times are since the node's start, so no clock can move them.
 #[derive(Default)]
@@ -103,10 +103,10 @@ impl Node {
     }
 
     /// A9: a station's record may hold the only levels of a flood, and only its identity can sign them.
-    /// It tries for a day, since the witnesses may all have gone.
+    /// It does not try for ever, since the witnesses may all have gone.
     fn is_giving_its_record(&mut self, turn: &mut Turn, end: Epoch) -> bool {
         let view = turn.view(&self.known);
-        let may_try = !self.winding.has_known_for(view, ReachPhase::LAST_PAGE_MS);
+        let may_try = !self.winding.has_known_for(view, LateReports::MAX_AGE_MS);
         let Some(station) = self.station.as_mut().filter(|it| it.record.has_any_before(end)) else {
             return false;
         };

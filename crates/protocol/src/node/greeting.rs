@@ -75,6 +75,7 @@ impl Node {
         if after.is_some() || recovery.is_unsaved() {
             let held = self.witness.as_ref().map(Witness::locks).unwrap_or_default();
             let reported_before = self.station.as_ref().map_or(0, Station::reported_before);
+            self.station.iter_mut().for_each(|it| it.record.note_in(recovery.sampled_mut()));
             let place = after.map_or(turn.actions.len(), |it| it + 1);
             let mark = recovery.save(at, held, reported_before);
             turn.actions.splice(place..place, reservation.into_iter().chain(mark));

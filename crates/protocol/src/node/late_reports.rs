@@ -17,10 +17,6 @@ use crate::offence::{Offence, require};
 use crate::statement::Statement;
 use crate::wire::{LateReports, Message};
 
-/// Older reports are answered and dropped, unless their epoch has no reading. So are those of a station
-/// that left so long ago. That bounds what liars, and thieves of old keys, can make a witness store.
-const MAX_AGE_MS: u64 = 60 * 86_400_000;
-
 /// What a witness has had from each station since it started.
 pub type Senders = BTreeMap<NodeKey, Sender>;
 
@@ -62,7 +58,7 @@ impl Node {
         sender.heard_in = open;
         // Its own clock may be far ahead, so the age counts from an epoch that is known to have come.
         let newest = turn.ledger.newest(0..=open).unwrap_or(0);
-        let oldest = newest.saturating_sub(MAX_AGE_MS / rosters.schedule().period_ms);
+        let oldest = newest.saturating_sub(LateReports::MAX_AGE_MS / rosters.schedule().period_ms);
         let first = founding.first_epoch.max(sender.newest_taken + 1);
         let was_lately_seated = rosters
             .last_listing(&from)

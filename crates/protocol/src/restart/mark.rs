@@ -10,7 +10,7 @@ use basin_reading::Epoch;
 use serde::{Deserialize, Serialize};
 
 use super::lock_rounds::{ANY_ROUND, LockRounds, Run};
-use super::{HeldLocks, Standing};
+use super::{HeldLocks, Sampled, Standing};
 use crate::consensus::{FIRST_ROUND, Round, Span};
 use crate::machine::{Action, Label, Role, Setup};
 use crate::statement::{decode, encode, load};
@@ -42,6 +42,9 @@ pub(super) struct Mark {
     /// The same two, when it last lost a disk.
     pub forgotten_reports_before: Epoch,
     pub forgotten_before: Epoch,
+    /// It follows the rest of a station's mark, from format 11 on.
+    #[serde(skip)]
+    pub sampled: Sampled,
 }
 
 /// The mark of a node that has never saved anything. `basin init` and `basin join` give it to a new witness.
@@ -104,7 +107,7 @@ impl Mark {
 
     /// As much as the copy has room for.
     pub fn abridged(&self) -> Self {
-        Self { epochs: self.epochs.abridged(), ..*self }
+        Self { epochs: self.epochs.abridged(), sampled: self.sampled.clone(), ..*self }
     }
 
     pub fn writes(&self) -> Vec<Action> {
@@ -115,7 +118,10 @@ impl Mark {
     }
 
     fn encode(&self) -> Vec<u8> {
-        encode(&(HEADER, self))
+        match self.sampled == Sampled::default() {
+            true => encode(&(HEADER, self)),
+            false => encode(&(HEADER, self, &self.sampled)),
+        }
     }
 }
 
@@ -127,7 +133,10 @@ enum Found {
 impl Found {
     fn decode(bytes: &[u8]) -> Option<Self> {
         match bytes.strip_prefix(&HEADER) {
-            Some(rest) => decode(rest).ok().map(Self::Present),
+            Some(rest) => {
+                let longer = |_| decode(rest).map(|(mark, sampled)| Mark { sampled, ..mark });
+                decode(rest).or_else(longer).ok().map(Self::Present)
+            }
             None => OldMark::decode(bytes).map(Self::Old),
         }
     }

@@ -21,6 +21,7 @@ mod closing;
 mod greeting;
 mod lock_rounds;
 pub mod mark;
+mod sampled;
 mod situation;
 mod sureness;
 #[cfg(test)]
@@ -34,6 +35,7 @@ use serde::{Deserialize, Serialize};
 pub use self::greeting::{Greeting, Told};
 use self::lock_rounds::{ANY_ROUND, LockRounds, Run};
 use self::mark::Mark;
+pub use self::sampled::Sampled;
 pub use self::situation::Situation;
 pub use self::sureness::Memory;
 use self::sureness::Sureness;
@@ -340,6 +342,10 @@ impl Recovery {
         mark.saves = mark.saves.saturating_add(1).max(at.now.unix_ms);
         if self.role == Role::Station {
             mark.reported_before = mark.reported_before.max(reported_before);
+            if reported_before > 0 {
+                // It names the open epoch or the next, and the station may report either.
+                mark.sampled.strike(reported_before.saturating_sub(2), reported_before - 1);
+            }
             mark.signed_before = mark.signed_before.max(at.permitted_before());
             return mark.writes();
         }
@@ -348,6 +354,16 @@ impl Recovery {
         let copy = Some(Mark { saves: 0, ..mark.abridged() });
         let says_more = std::mem::replace(&mut self.synced, copy) != self.synced;
         mark.writes().into_iter().chain(says_more.then_some(Action::SyncMark)).collect()
+    }
+
+    /// The epochs for which a station has taken one level only (A9).
+    pub fn sampled(&self) -> &Sampled {
+        &self.mark.sampled
+    }
+
+    /// For an event that saves the station's record, before the mark is saved.
+    pub fn sampled_mut(&mut self) -> &mut Sampled {
+        &mut self.mark.sampled
     }
 
     /// The last epoch that a station may have reported on a disk that it has lost (A1).

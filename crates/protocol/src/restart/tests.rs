@@ -133,6 +133,7 @@ fn c5_each_field_of_a_mark_keeps_its_place() {
         signed_before: 10,
         forgotten_reports_before: 11,
         forgotten_before: 12,
+        sampled: Sampled::default(),
     };
     mark.epochs.add(Run { span: Span { first: 3, last: 4 }, round: 5, is_missed: true });
     let Some(Action::Put(_, bytes)) = mark.writes().pop() else { panic!("no mark") };

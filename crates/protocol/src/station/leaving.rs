@@ -1,16 +1,15 @@
 //! A station that has left the reach gives its record, and then destroys its identity (A9, K6).
 //!
 //! It may have been swapped out because it was cut off, and then its record has the only levels of that time.
-//! Only its identity can sign them. Its shares wait for nothing.
+//! Only its identity can sign them. Its shares wait for nothing. It gives up only once no witness has taken any of
+//! the record for so long, by the boot clock, that none would keep it.
 
 use basin_reading::Epoch;
 
 use super::Station;
 use crate::machine::{Action, Severity};
 use crate::view::{Effect, View};
-
-/// It gives up once no witness has taken any of its record for so long, by the boot clock.
-const PATIENCE_MS: u64 = 86_400_000;
+use crate::wire::LateReports;
 
 pub(super) struct Leaving {
     /// The oldest entry of its record, and since when that has been so.
@@ -35,7 +34,8 @@ impl Station {
             }
             it
         });
-        let Some(leaving) = leaving.filter(|it| up_ms < it.since_ms + PATIENCE_MS) else {
+        let Some(leaving) = leaving.filter(|it| up_ms < it.since_ms + LateReports::MAX_AGE_MS)
+        else {
             return self.release().into_iter().map(Effect::Act).collect();
         };
         let is_due = std::mem::replace(&mut leaving.sent_in, view.epoch()) != view.epoch();

@@ -12,9 +12,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use basin_reading::{Epoch, NodeKey, Scale, Schedule};
 use serde::{Deserialize, Serialize};
 
+use super::adrift::Adrift;
 use crate::agreement::Report;
 use crate::identity::Identity;
 use crate::machine::{Action, Label, Saved};
+use crate::restart::Sampled;
 use crate::statement::{Digest, load, put};
 use crate::view::{Effect, View};
 use crate::wire::{LateReports, Message};
@@ -68,6 +70,10 @@ pub struct Record {
     /// When it took each entry of this run, by the boot clock, until others first bear its clock out.
     undated: BTreeMap<Epoch, u64>,
     is_dated: bool,
+    pub(super) adrift: Adrift,
+    /// The epochs that it has taken a level for, and those whose date it has found wrong, until the mark has them.
+    taken: Vec<Epoch>,
+    misdated: Vec<Epoch>,
     sent: Option<Sent>,
     /// The minute of the newest entry that the witnesses have saved, and its highest such level. Without this,
     /// a station in touch with a reach that cannot sign would send each epoch's level as a minute's first.
@@ -82,7 +88,7 @@ impl Record {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.hours.is_empty()
+        self.oldest().is_none()
     }
 
     pub fn has_any_before(&self, end: Epoch) -> bool {
@@ -113,7 +119,18 @@ impl Record {
     }
 
     pub fn oldest(&self) -> Option<Epoch> {
-        self.hours.values().flatten().next().map(|it| it.epoch)
+        let dated = self.hours.values().flatten().next().map(|it| it.epoch);
+        dated.into_iter().chain(self.adrift.earliest()).min()
+    }
+
+    /// Tells the mark what has changed since the last call.
+    pub fn note_in(&mut self, sampled: &mut Sampled) {
+        if *sampled == Sampled::default() {
+            // Format 10 did not note its entries.
+            self.hours.values().flatten().next_back().inspect(|it| sampled.strike(0, it.epoch));
+        }
+        self.misdated.drain(..).for_each(|it| sampled.strike(it, it));
+        self.taken.drain(..).for_each(|it| sampled.add(it));
     }
 
     /// Drops the entries from the reach's closing on (O16), or from the end of the station's seat.
@@ -156,7 +173,7 @@ impl Record {
 
     /// Whether the dates of some entries rest on a clock that nobody has borne out.
     pub fn has_undated(&self) -> bool {
-        !self.undated.is_empty()
+        !self.undated.is_empty() || self.adrift.earliest().is_some()
     }
 
     /// Others have borne the view's time out, so the boot clock shows when each entry since the start was taken.
@@ -172,12 +189,16 @@ impl Record {
                 && let Some(entries) = self.hours.get_mut(&hour)
                 && let Some(at) = entries.iter().position(|it| it.epoch == epoch && !it.is_signed())
             {
+                self.misdated.push(epoch);
                 // The open epoch may be about to get a live report.
                 let epoch = schedule.epoch_at(true_ms).min(view.epoch() - 1);
                 moved.push(Entry { epoch, ..entries.remove(at) });
                 changed.insert(hour);
             }
         }
+        let epoch_at = |taken_ms| schedule.epoch_at(now.unix_ms_at(taken_ms)).min(view.epoch() - 1);
+        moved.extend(self.adrift.take(epoch_at));
+        moved.sort_by_key(|it| it.epoch);
         changed.extend(moved.into_iter().filter_map(|it| self.keep(schedule, it)));
         changed.into_iter().map(|hour| self.save(hour)).collect()
     }
@@ -204,16 +225,17 @@ impl Record {
         entries.retain(|it| it.epoch != entry.epoch && !(is_full && Some(*it) == highest));
         entries.insert(entries.partition_point(|it| it.epoch < entry.epoch), entry);
         highest.filter(|_| is_full).and_then(|it| self.undated.remove(&it.epoch));
+        self.taken.push(entry.epoch);
         Some(hour)
     }
 
-    /// Due once an epoch while the station is in touch. It may have reported the epochs up to `doubted`
-    /// on a disk that it has lost, so their unsigned entries are dropped. It forgets what `enough` witnesses have saved.
+    /// Due once an epoch while the station is in touch. A disk that it has lost may have reported another level
+    /// for an epoch that `is_doubted`, so that unsigned entry is dropped. It forgets what `enough` witnesses have saved.
     pub fn send(
         &mut self,
         view: View,
         identity: &Identity,
-        doubted: Epoch,
+        is_doubted: impl Fn(Epoch) -> bool,
         enough: usize,
         turn_from: Epoch,
     ) -> Vec<Effect> {
@@ -234,9 +256,10 @@ impl Record {
         }
         let mut saves = self.date(view);
         // An entry from the future was dated by a clock that has been set right since.
-        let stays = |it: &Entry| {
-            saved < it.epoch && it.epoch <= open && (it.is_signed() || doubted < it.epoch)
-        };
+        let is_void = |it: &Entry| open < it.epoch || (!it.is_signed() && is_doubted(it.epoch));
+        self.misdated
+            .extend(self.hours.values().flatten().filter(|it| is_void(it)).map(|it| it.epoch));
+        let stays = |it: &Entry| saved < it.epoch && !is_void(it);
         let changed = self.hours.iter().filter(|(_, entries)| !entries.iter().all(stays));
         let changed = Vec::from_iter(changed.map(|(hour, _)| *hour));
         saves.extend(changed.into_iter().filter_map(|it| self.retain(it, stays)));

@@ -114,6 +114,11 @@ impl Reporter {
         lasts.flatten().max().unwrap_or(0)
     }
 
+    /// A9: the last epoch that it may have reported, on any disk.
+    pub fn last_reported(&self, at: Standing) -> Epoch {
+        self.last_on_its_disk().max(self.sampled.0).max(self.last_forgotten(at))
+    }
+
     /// A9: the last epoch that it may have reported on a disk that it has lost, by its mark or the witnesses.
     pub fn last_forgotten(&self, at: Standing) -> Epoch {
         let forgotten =
@@ -168,6 +173,11 @@ impl Reporter {
         self.first_sampled.get_or_insert(epoch);
         let held_ms = now_ms.min(hold.until_ms).saturating_sub(hold.since_ms);
         Some(Due::Sample { held_ms: if has_asked { held_ms } else { 0 } })
+    }
+
+    /// Whether it has asked the gauge for this epoch's report.
+    pub fn has_sampled(&self, epoch: Epoch) -> bool {
+        self.sampled.0 == epoch
     }
 
     /// A1: whether to post the gauge's answer. The first is posted however late, until the deadline.
