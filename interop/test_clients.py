@@ -140,6 +140,28 @@ def test_the_witnesses_votes_take_a_stream_past_missed_epochs_while_a_source_is_
         assert get_json(f"{url}pages?from={epoch}&to={epoch}") == []
 
 
+def test_no_order_holds_a_stream_until_the_next_page_while_a_source_is_down(client, tmp_path):
+    with small_basin(tmp_path, witnesses=5) as basin:
+        basin.up()
+        (key := tmp_path / "r01.pem").write_bytes(basin.key_pem())
+        url, stations = basin.url("/v1/reaches/r01/"), ["r01-s01", "r01-s02"]
+        wait_for("a voucher", lambda: get_json(url + "voucher"))
+        list(map(basin.kill, stations))
+        missed = basin.next_outcome()
+        assert missed["status"] == "missed"
+        list(map(basin.start, stations))
+        first = get_json(basin.url("/v1/reaches"))[0]["first_epoch"]
+        (listed := tmp_path / "list.csv").write_text(
+            "action,reach,name,value\nset,r01,tolerance_mm,400\n"
+        )
+        basin.command("swap", f"--list={listed}")
+        wait_for("the next voucher", lambda: get_json(url + "voucher")["generation"])
+        reach = client.Reach("r01", key, [f"127.0.0.1:{free_port()}", basin.url("")])
+        assert next(reach.stream(after=missed["epoch"] - 1)).epoch > missed["epoch"]
+        assert next(reach.stream(after=0)) == next(reach.stream(after=first - 1))
+        assert get_json(f"{url}pages?from={first}&to={first}") == []
+
+
 def test_a_step_thins_the_history_and_an_empty_span_gives_an_empty_frame(client, basin):
     reach = client.Reach("r01", basin.key, basin.url(""))
     end = reach.latest().time

@@ -113,12 +113,7 @@ def test_a_dead_name_server_hides_no_gauge(
         gauge.shutdown()
 
 
-class GivenUp(Exception):
-    """The source serves the reading, and its name resolves."""
-
-
-@pytest.mark.xfail(strict=True, raises=GivenUp, reason="a lookup counts towards `timeout_s`")
-def test_known_issue_a_dead_name_server_hides_no_source_from_the_python_client(
+def test_a_dead_name_server_hides_no_source_from_the_python_client(
     tmp_path: Path, use_the_name_servers: Callable[[], None]
 ) -> None:
     script = "import sys, basin_client; basin_client.Reach('r01', *sys.argv[1:]).latest()"
@@ -132,7 +127,6 @@ def test_known_issue_a_dead_name_server_hides_no_source_from_the_python_client(
             preexec_fn=use_the_name_servers,
             capture_output=True,
             text=True,
+            timeout=60,
         )
-    if "it timed out" in done.stderr:
-        raise GivenUp
     assert done.returncode == 0, done.stderr

@@ -437,3 +437,35 @@ def test_a_liar_that_ignores_the_step_cannot_hold_a_history(
 def test_a_download_that_the_cache_puts_off_is_tried_again(connect: Connect) -> None:
     answers = [OK + b"epoch,time_ms,status\n", b"HTTP/1.0 429 Too Many Requests\r\n\r\n"]
     assert connect(lambda _: iter([answers.pop()])).history("1970-01-01", "1970-01-02").empty
+
+
+@pytest.mark.parametrize("step_mm", [0, 20, 3000])
+@pytest.mark.parametrize("proof", ["present", "reports"])
+def test_a_stream_proves_each_readings_datum_however_little_the_level_moves(
+    connect: Connect, step_mm: int, proof: str
+) -> None:
+    """Only the liar streams. The reach is calibrated once epoch 4 has been given."""
+    is_calibrated = threading.Event()
+
+    def liar(leaf: str) -> Iterator[bytes]:
+        if leaf == "stream":
+            yield from saying(stream=[reading(4, 1000)])(leaf)
+            is_calibrated.wait(30)
+            yield f"data: {json.dumps(reading(5, 1000 + step_mm))}\n\n".encode()
+
+    def relay(leaf: str) -> Iterator[bytes]:
+        epoch, generation, scale = (5, 1, 5) if is_calibrated.is_set() else (4, 0, 0)
+        text = "scale 5\ndatum NAP\n" * generation
+        bodies = {"voucher": witnesses.voucher(SECRET, PERIOD_MS, generation, WITNESSES, text)}
+        if proof == "reports":
+            bodies[proof] = [{"epoch": epoch, "reports": witnesses.reports(epoch, 1000, scale)}]
+        elif leaf.startswith(proof):
+            seated = [witnesses.Witness(0, it.secret, generation) for it in WITNESSES]
+            bodies[leaf] = [it.answer(leaf.split("=")[1]) for it in seated]
+        return iter([OK + json.dumps(bodies[leaf]).encode()] if leaf in bodies else [])
+
+    stream, given = connect(liar, relay).stream(after=3), []
+    noted = (given.append(it.datum) or it for it in stream)
+    assert first(1, noted) == [4]
+    is_calibrated.set()
+    assert first(1, noted) == [5] and given == [None, "NAP"]

@@ -15,9 +15,11 @@ from .proofs import (
     check_start,
     check_undecided,
     check_voucher,
+    generation_of,
     recovery_of,
     roster_fields,
 )
+from .rosters import Rosters
 from .source import Deadline, Refused, Source
 
 LAST_EPOCH = 2**63 - 1
@@ -29,11 +31,18 @@ PROOFS_AT_ONCE = 64
 RESUMPTION_EPOCHS = 24
 
 
+def _before(later: Voucher | None, epochs: range) -> range:
+    """Witnesses that have been replaced have no say in the epochs of their successors."""
+    return range(epochs.start, min(epochs.stop, later.from_epoch)) if later else epochs
+
+
 class Absences:
     """Remembers what it has been shown, and so is made anew for each question."""
 
-    def __init__(self, reach: str, key: Ed25519PublicKey, sources: Sources) -> None:
-        self._reach, self._key, self._sources = reach, key, sources
+    def __init__(
+        self, reach: str, key: Ed25519PublicKey, sources: Sources, rosters: Rosters
+    ) -> None:
+        self._reach, self._key, self._sources, self._rosters = reach, key, sources, rosters
         self.first_epoch = 0
         self.closed_from = math.inf
         self._missed: set[int] = set()
@@ -100,6 +109,18 @@ class Absences:
         is_outside = not self.first_epoch <= epoch < self.closed_from
         return is_outside or epoch in self._missed or epoch in self._undecided
 
+    def _voters(
+        self, proof: str, voucher: Voucher, source: Source
+    ) -> tuple[Voucher, Voucher | None]:
+        """The roster that the proof names, and the one after it. An order may have come since."""
+        generation, later = generation_of(proof), None
+        with contextlib.suppress(OSError, ValueError):
+            for roster in self._rosters.back_from(voucher, source):
+                if roster.generation <= generation:
+                    return roster, later
+                later = roster
+        return voucher, None
+
     def _ask_about(self, epoch: int) -> None:
         def ask(source: Source, deadline: Deadline) -> None:
             for signed in source.json(f"pages?from={epoch}&to={LAST_EPOCH}", deadline, PAGES_BYTES):
@@ -114,13 +135,17 @@ class Absences:
                     return
                 span = f"from={epoch}&to={epoch + PROOFS_AT_ONCE - 1}"
                 for proof in source.json(f"proofs/missed?{span}", deadline)[:PROOFS_AT_ONCE]:
-                    self._missed.update(check_missed(voucher, proof))
+                    voters, later = self._voters(proof, voucher, source)
+                    self._missed.update(_before(later, check_missed(voters, proof)))
                 if not self._is_shown(epoch):
                     proof = source.json("proofs/key", deadline)["proof"]
-                    self.first_epoch = max(self.first_epoch, check_start(voucher, self._key, proof))
+                    voters, later = self._voters(proof, voucher, source)
+                    first = check_start(voters, self._key, proof, later.roster if later else b"")
+                    self.first_epoch = max(self.first_epoch, first)
                 if not self._is_shown(epoch):
                     for proof in source.json(f"proofs/undecided?{span}", deadline)[:PROOFS_AT_ONCE]:
-                        self._undecided.update(check_undecided(voucher, proof))
+                        voters, later = self._voters(proof, voucher, source)
+                        self._undecided.update(_before(later, check_undecided(voters, proof)))
 
         with contextlib.suppress(Unavailable):
             self._sources.ask(ask, lambda: self._is_shown(epoch))

@@ -9,6 +9,8 @@ from typing import TypeVar
 
 from .source import Deadline, Source
 
+RECHECK_S = 0.25
+
 T = TypeVar("T")
 log = logging.getLogger(__package__)
 
@@ -52,8 +54,10 @@ class Sources:
             thread.start()
         while waiting and not (answers and is_enough()):
             source, (deadline, thread) = min(waiting.items(), key=lambda it: it[1][0].at_s)
+            # A deadline comes nearer again once a name has been looked up.
+            left_s = min(deadline.at_s - time.monotonic(), RECHECK_S)
             try:
-                source, result = results.get(timeout=max(0, deadline.at_s - time.monotonic()))
+                source, result = results.get(timeout=max(0, left_s))
             except queue.Empty:
                 if not deadline.has_passed():
                     continue

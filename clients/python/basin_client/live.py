@@ -65,7 +65,7 @@ class Live:
         # A source that is catching up refuses this, and still streams.
         with contextlib.suppress(OSError):
             if self._has_begun:
-                self._offer(self._verify(source.latest()))
+                self._offer(self._verify(source.latest(source.deadline())))
 
     def _offer(self, reading: Reading) -> None:
         with self._news:

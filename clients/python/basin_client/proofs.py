@@ -14,8 +14,9 @@ from .reading import Forgery
 
 Json = Mapping[str, Any]
 # As the protocol encodes them.
-MISSED, UNDECIDED, START, NO_LEVEL, PRECOMMIT, SOME = 0, 4, 6, b"\0", b"\1", b"\1"
+MISSED, UNDECIDED, NO_LEVEL, PRECOMMIT, SOME = 0, 4, b"\0", b"\1", b"\1"
 VOTE_BYTES = 65
+ENACTMENT = "enactment"
 
 
 class Page(NamedTuple):
@@ -79,20 +80,46 @@ def check_voucher(reach: str, key: Ed25519PublicKey, signed: Json) -> Voucher:
     roster, text = bytes.fromhex(signed["roster"]), signed.get("roster_text", "").encode()
     keys = [bytes.fromhex(it["key"]) for it in signed["witnesses"]]
     has_its_roster = hashlib.sha256(text).digest() == roster
-    annex = roster_fields(text.decode() if has_its_roster else "")
     return Voucher(
         **numbers,
         roster=roster,
         witnesses=list(map(Ed25519PublicKey.from_public_bytes, keys)),
-        recovery=recovery_of(annex),
         has_its_roster=has_its_roster,
-        previous=annex.get("previous", ""),
-        datum=annex.get("datum"),
-        scale_from_epoch=int(annex.get("scale", 0)),
-        closed_from=int(annex["closed_from"]) if "closed_from" in annex else None,
+        **_annex(text.decode() if has_its_roster else ""),
         charter=signed["charter"],
         stations={it["name"]: it["key"] for it in signed["stations"]},
     )
+
+
+def earlier_roster(later: Voucher, text: str) -> Voucher:
+    """The caller has checked that `later` names this text. It gives no stations."""
+    fields, lines = roster_fields(text), [it.split() for it in text.splitlines()]
+    keys = [bytes.fromhex(it[2]) for it in lines if it[0] == "witness"]
+    return later._replace(
+        generation=int(fields["generation"]),
+        from_epoch=int(fields["from_epoch"]),
+        roster=bytes.fromhex(later.previous),
+        witnesses=list(map(Ed25519PublicKey.from_public_bytes, keys)),
+        stations={},
+        **_annex(text),
+    )
+
+
+def _annex(roster_text: str) -> dict[str, Any]:
+    fields = roster_fields(roster_text)
+    return {
+        "recovery": recovery_of(fields),
+        "previous": fields.get("previous", ""),
+        "datum": fields.get("datum"),
+        "scale_from_epoch": int(fields.get("scale", 0)),
+        "closed_from": int(fields["closed_from"]) if "closed_from" in fields else None,
+    }
+
+
+def generation_of(proof: str) -> int:
+    """That of the roster whose witnesses the proof claims to be by."""
+    encoded = io.BytesIO(base64.b64decode(proof))
+    return [_number(encoded) for _ in range(4)][-1]
 
 
 def check_missed(voucher: Voucher, proof: str) -> range:
@@ -115,24 +142,24 @@ def _settled_on(voucher: Voucher, proof: str, verdict: int, value: bytes) -> ran
     return range(first, last + 1) if is_settled else range(0)
 
 
-def check_start(voucher: Voucher, key: Ed25519PublicKey, proof: str) -> int:
-    """The reach's first epoch, if this is the settled record that starts the reach. Else 0."""
-    encoded, raw_key = io.BytesIO(base64.b64decode(proof)), key.public_bytes_raw()
+def check_start(voucher: Voucher, key: Ed25519PublicKey, proof: str, enacted: bytes = b"") -> int:
+    """The reach's first epoch, if the roster's witnesses have settled this record. Else 0.
+
+    `enacted` is the hash of the next roster, which the votes name if this record has enacted it.
+    """
+    encoded = io.BytesIO(base64.b64decode(proof))
     _first, _last, _round, generation = (_number(encoded) for _ in range(4))
-    ballot = encoded.getvalue()[: encoded.tell()]
-    _slot, _generation, _time_ms, deed = (_number(encoded) for _ in range(4))
-    if (generation, deed, encoded.read(65)) != (
-        voucher.generation,
-        START,
-        SOME.join([raw_key] * 2),
-    ):
-        return 0
-    # The votes follow the rest of the record, which is not parsed. So each count of them is tried.
-    rest = encoded.getvalue()[len(ballot) :]
-    for count in range(1, len(voucher.witnesses) + 1):
+    ballot, rest = encoded.getvalue()[: encoded.tell()], encoded.read()
+    # The votes follow the record, which is not parsed. So each count of them is tried.
+    for count in range(1, len(voucher.witnesses) + 1) if generation == voucher.generation else ():
         end = -1 - count * VOTE_BYTES
-        if _is_settled(voucher, ballot, _text("log") + rest[:end], rest[end:]):
-            return _number(encoded)
+        value = _text("log") + rest[:end]
+        values = value, _text(ENACTMENT) + enacted + _digest(value)
+        if any(_is_settled(voucher, ballot, it, rest[end:]) for it in values):
+            # Every record has the key and then the first epoch. Other bytes may look like that,
+            # so the earliest counts, which passes over no reading.
+            tails = value.split(SOME + key.public_bytes_raw())[1:]
+            return min((_number(io.BytesIO(it + b"\0")) for it in tails), default=0)
     return 0
 
 

@@ -15,10 +15,12 @@ from .absences import LAST_EPOCH, Absences
 from .asking import Sources, Unavailable
 from .datums import Datums
 from .live import Live
+from .lookups import Lookup
 from .proofs import Voucher, check_voucher
 from .proved_datums import ProvedDatums
 from .reading import Outcome, Reading, Status, load_key, verify
 from .reported import Bracket, Unconfirmed, newest_reported
+from .rosters import Rosters
 from .source import LEAST_BYTES_PER_S, Deadline, Source
 
 PAGE_EPOCHS = 1000
@@ -52,9 +54,12 @@ class Reach:
             raise ValueError("`sources` is empty")
         self.name = name
         self._key = load_key(key)
-        self._sources = Sources([Source(it, name, timeout_s) for it in addresses], timeout_s)
-        self._streams = [Source(it, name, STREAM_TIMEOUT_S) for it in addresses]
-        self._datums = ProvedDatums(name, self._key, self._sources)
+        lookups: dict[str, Lookup] = {}
+        asked = [Source(it, name, timeout_s, lookups) for it in addresses]
+        self._sources = Sources(asked, timeout_s)
+        self._streams = [Source(it, name, STREAM_TIMEOUT_S, lookups) for it in addresses]
+        self._rosters = Rosters(self._sources)
+        self._datums = ProvedDatums(name, self._key, self._sources, self._rosters)
 
     def verify(self, outcome: Outcome) -> Reading:
         """Raises `Forgery` unless this reach signed it."""
@@ -66,7 +71,7 @@ class Reach:
         return self._datums.name(max(readings, key=lambda reading: reading.epoch), readings)
 
     def _latest_of_each(self) -> list[Reading]:
-        return self._sources.ask(lambda source, _: self.verify(source.latest()))
+        return self._sources.ask(lambda source, deadline: self.verify(source.latest(deadline)))
 
     def reported(self) -> Bracket | Unconfirmed | None:
         """Where the river stands now by the stations' own reports, even while nothing is signed."""
@@ -75,23 +80,19 @@ class Reach:
 
     def stream(self, after: int | None = None) -> Iterator[Reading]:
         """Each reading after that epoch, or from now on: once, in order and for ever."""
-        # Any source that names another datum has the next reading's proved anew.
         copies: deque[Reading] = deque(maxlen=4 * len(self._sources))
 
         def verify_a_copy(outcome: Outcome) -> Reading:
             copies.append(reading := self.verify(outcome))
             return reading
 
-        last: list[Reading] = []
         for reading in self._in_order(after, verify_a_copy):
-            near = [it for it in copies.copy() if abs(it.epoch - reading.epoch) <= 1]
-            last = [self._once_proved(reading, last + near)]
-            yield last[0]
+            yield self._once_proved(reading, copies)
 
-    def _once_proved(self, reading: Reading, others: list[Reading]) -> Reading:
+    def _once_proved(self, reading: Reading, copies: deque[Reading]) -> Reading:
         while True:
             try:
-                return self._datums.name(reading, others)
+                return self._datums.name(reading, list(copies.copy()))
             except Unavailable as error:
                 log.warning("the stream waits: %s", error)
 
@@ -219,7 +220,7 @@ class Reach:
         )
 
     def _absences(self) -> Absences:
-        return Absences(self.name, self._key, self._sources)
+        return Absences(self.name, self._key, self._sources, self._rosters)
 
     def _between(self, first: int, end: int) -> Iterator[Reading]:
         """Every reading of these epochs, however long the sources take to learn them."""

@@ -84,6 +84,26 @@ def _genuine(voucher: Voucher, entry: Json) -> Iterator[tuple[tuple[int, str], i
         yield (epoch, name), level_mm
 
 
+def is_on_its_scale(sources: Sources, voucher: Voucher, epoch: int) -> bool:
+    """Whether so many stations have reported this epoch on that scale that one is honest."""
+    authors: set[tuple[int, str]] = set()
+
+    def ask(source: Source, deadline: Deadline) -> None:
+        for entry in source.json(f"reports?from={epoch}&to={epoch}&raw=yes", deadline)[:1]:
+            authors.update(key for key, _ in _genuine(voucher, entry | {"epoch": epoch}))
+
+    def are_enough() -> bool:
+        return len(authors) > _liars(voucher)
+
+    with contextlib.suppress(Unavailable):
+        sources.ask(ask, are_enough)
+    return are_enough()
+
+
+def _liars(voucher: Voucher) -> int:
+    return max(0, len(voucher.stations) - 1) // 2
+
+
 def is_in_force(
     reach: str, sources: Sources, voucher: Voucher, on_later: Callable[[int], None] = lambda _: None
 ) -> bool:
@@ -93,7 +113,7 @@ def is_in_force(
     """
     nonce, own = secrets.token_bytes(32), voucher.recovery << 32 | voucher.generation
     keys = {it.public_bytes_raw().hex(): it for it in voucher.witnesses}
-    needed, confirming = (len(keys) + 1) // 3 + 1, set()
+    needed, confirming, denying = (len(keys) + 1) // 3 + 1, set(), set()
 
     def ask(source: Source, deadline: Deadline) -> None:
         for it in source.json(f"present?nonce={nonce.hex()}", deadline)[:MOST_ANSWERS]:
@@ -110,17 +130,18 @@ def is_in_force(
                 if it["generation"] <= own:
                     confirming.add(it["witness"])
                 else:
+                    denying.add(it["witness"])
                     on_later(it["generation"])
 
     with contextlib.suppress(Unavailable):
-        sources.ask(ask, lambda: len(confirming) >= needed)
+        sources.ask(ask, lambda: max(len(confirming), len(denying)) >= needed)
     return len(confirming) >= needed
 
 
 def _summed_up(
     voucher: Voucher, epoch: int, levels_mm: list[int], is_confirmed: Callable[[], bool]
 ) -> Bracket | Unconfirmed:
-    liars, count = (len(voucher.stations) - 1) // 2, len(levels_mm)
+    liars, count = _liars(voucher), len(levels_mm)
     head = epoch, epoch * voucher.period_ms + voucher.phase_ms, voucher.datum, count
     if count <= liars or not is_confirmed():
         return Unconfirmed(*head, levels_mm[0], levels_mm[(count - 1) // 2], levels_mm[-1])

@@ -5,6 +5,7 @@ import csv
 import io
 import json
 import math
+import socket
 import time
 from collections.abc import Iterator
 from contextvars import ContextVar
@@ -22,6 +23,7 @@ from urllib.request import (
     build_opener,
 )
 
+from .lookups import Lookup, connect
 from .reading import Outcome
 
 # Twice the longest honest line, which is an array of 1,000 outcomes.
@@ -88,10 +90,27 @@ class _TimedResponse(HTTPResponse):
 class _Timed(AbstractHTTPHandler):
     """Holds all of an answer to the deadline: its header, a redirect and a refusal too."""
 
+    def __init__(self, lookups: dict[str, Lookup]) -> None:
+        super().__init__()
+        self._lookups = lookups
+
+    def _connect(self, address: tuple[str, int], timeout_s: float, *rest: Any) -> socket.socket:
+        (host, port), deadline = address, _deadline.get()
+        lookup = self._lookups.setdefault(host, Lookup(host))
+        began_s, patience_s = time.monotonic(), lookup.patience_s()
+        deadline.at_s += patience_s
+        try:
+            addresses = lookup.addresses(timeout_s)
+        finally:
+            deadline.at_s -= max(0, began_s + patience_s - time.monotonic())
+        return connect(addresses, port, timeout_s, *rest)
+
     def do_open(self, http_class: Any, req: Request, **options: Any) -> HTTPResponse:
         def connection(host: str, **options: Any) -> HTTPConnection:
             made: HTTPConnection = http_class(host, **options)
             made.response_class = _TimedResponse
+            # The only hook that leaves proxies and the check of certificates as they are.
+            made._create_connection = self._connect  # type: ignore[attr-defined]
             return made
 
         return super().do_open(connection, req, **options)
@@ -115,21 +134,26 @@ class _SameHost(HTTPRedirectHandler):
 
 
 class Source:
-    def __init__(self, address: str, reach: str, timeout_s: float) -> None:
+    def __init__(
+        self, address: str, reach: str, timeout_s: float, lookups: dict[str, Lookup]
+    ) -> None:
         url = address if "://" in address else f"http://{address}"
         if urlsplit(url).scheme not in ("http", "https") or not urlsplit(url).hostname:
             raise ValueError(f"the source {address!r} must be host:port, or an http(s) URL")
         self.address = address
         self._url = f"{url.rstrip('/')}/v1/reaches/{reach}"
         self._timeout_s = timeout_s
-        self._opener = build_opener(_SameHost, _TimedHttp, _TimedHttps)
+        self._opener = build_opener(_SameHost, _TimedHttp(lookups), _TimedHttps(lookups))
+
+    def deadline(self) -> Deadline:
+        return Deadline(self._timeout_s)
 
     def json(self, leaf: str, deadline: Deadline, expected_bytes: int = 0) -> Any:
         """Only the bytes that are expected earn time."""
         return json.loads(next(self._lines(leaf, deadline, expected_bytes), ""))
 
-    def latest(self) -> Outcome:
-        return self.json("latest", Deadline(self._timeout_s))
+    def latest(self, deadline: Deadline) -> Outcome:
+        return self.json("latest", deadline)
 
     def events(self) -> Iterator[Outcome]:
         lines = self._lines("stream", Deadline(float("inf")))
