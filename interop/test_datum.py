@@ -86,7 +86,7 @@ def test_a_step_has_a_highest_reading_on_each_datum_and_those_verify(basin: Smal
     assert run("verify", "--key", basin.directory / "key.pem", given=text).returncode == 0
 
 
-def test_an_export_names_the_datum_and_passes_the_audit_with_or_without_it(
+def test_an_export_proves_its_datums_and_passes_the_audit_with_no_others(
     basin: SmallBasin,
 ) -> None:
     export = run("export", basin.directory).stdout
@@ -95,8 +95,16 @@ def test_an_export_names_the_datum_and_passes_the_audit_with_or_without_it(
     audit = ["audit", "--key", basin.directory / "key.pem", "--part", "-"]
     said = run(*audit, given=export).stdout.decode()
     assert f"levels above {DATUM}" in said and "CANNOT BE COMPARED" in said
-    bare = ({name: it for name, it in line.items() if name != "datum"} for line in lines)
-    assert run(*audit, given="\n".join(map(json.dumps, bare)).encode()).returncode == 0
+    assert "prove every level's datum" in said
+    assert run("verify", "--key", basin.directory / "key.pem", given=export).returncode == 0
+
+    def audited_without(*names: str) -> subprocess.CompletedProcess[bytes]:
+        bare = ({name: it for name, it in line.items() if name not in names} for line in lines)
+        return run(*audit, given="\n".join(map(json.dumps, bare)).encode())
+
+    assert b"another datum" in audited_without("datum").stderr
+    assert b"NOTHING IN THE FILE PROVES" in audited_without("datum_proof").stdout
+    assert audited_without("datum", "datum_proof").returncode == 0
 
 
 def test_the_python_client_gives_no_frame_across_two_datums(basin: SmallBasin) -> None:

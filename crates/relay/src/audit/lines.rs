@@ -4,12 +4,13 @@ use std::io::{self, BufRead, Read};
 use std::ops::Range;
 
 use basin_api::wire::text::Text;
-use basin_api::wire::{DatumName, OutcomeJson, PageJson};
+use basin_api::wire::{DatumName, Encoded, OutcomeJson, PageJson};
 use basin_reading::{GroupKey, Page, Reading, SignedPage, SignedReading};
 use serde::Deserialize;
 use serde_json::Value;
 
 use super::Flaw;
+use super::datums::Part;
 use crate::Verifier;
 
 /// Several times the longest page.
@@ -18,7 +19,13 @@ const MAX_LINE_BYTES: u64 = 256 * 1024;
 const BATCH_BYTES: usize = 1 << 20;
 const BATCH_LINES: usize = 4096;
 
-pub enum Line {
+pub struct Line {
+    pub claim: Claim,
+    /// Not yet checked.
+    pub proof: Option<Box<Part>>,
+}
+
+pub enum Claim {
     Outcome(OutcomeJson),
     Page { page: Box<Page>, digest: [u8; 32] },
 }
@@ -52,7 +59,9 @@ impl Batch {
         let mut lines = Vec::from_iter(self.lines.iter().cloned().filter_map(parsed));
         let (readings, places): (Vec<_>, Vec<_>) = (lines.iter_mut())
             .filter_map(|(_, line)| match line {
-                Ok(Line::Outcome(outcome)) => Some((outcome.signed_reading()?, line)),
+                Ok(Line { claim: Claim::Outcome(outcome), .. }) => {
+                    Some((outcome.signed_reading()?, line))
+                }
                 _ => None,
             })
             .unzip();
@@ -76,21 +85,28 @@ fn parse(line: &[u8], key: &GroupKey) -> Result<Option<Line>, Flaw> {
         return Ok(None);
     }
     if let Some(reading) = bare_reading(line) {
-        return Ok(Some(Line::Outcome(reading)));
+        return Ok(Some(Line { claim: Claim::Outcome(reading), proof: None }));
     }
     let malformed = |error: serde_json::Error| Flaw::Malformed(error.to_string());
     let fields: Value = serde_json::from_slice(line).map_err(malformed)?;
     check_plain(&fields).map_err(|why| Flaw::Malformed(why.into()))?;
+    let part = |field| {
+        let Encoded(json) = Encoded::deserialize(field).ok()?;
+        serde_json::from_slice(&json).ok()
+    };
+    let proof =
+        fields.get(Part::FIELD).map(|it| part(it).ok_or(Flaw::ForgedDatumProof)).transpose()?;
     // Parsed again from the text, since a `Value` hides a field that is given twice.
     if fields.get("page").is_none() {
-        return Ok(Some(Line::Outcome(serde_json::from_slice(line).map_err(malformed)?)));
+        let claim = Claim::Outcome(serde_json::from_slice(line).map_err(malformed)?);
+        return Ok(Some(Line { claim, proof }));
     }
     if fields.get("status").is_some() {
         return Err(Flaw::Malformed("it is a page, and has an outcome's fields".into()));
     }
     let json = serde_json::from_slice(line).map_err(malformed)?;
     let page = genuine_page(&json, key).ok_or(Flaw::ForgedPage)?;
-    Ok(Some(Line::Page { digest: page.digest(), page: page.into() }))
+    Ok(Some(Line { claim: Claim::Page { digest: page.digest(), page: page.into() }, proof }))
 }
 
 /// Nearly every line has a reading's six fields and perhaps its datum, once each, and no other. That needs only one parse.

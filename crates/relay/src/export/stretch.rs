@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use basin_api::wire::{DatumName, OutcomeJson, PageJson, Verdict};
-use basin_reading::{Epoch, Outcome, Page, SignedPage};
+use basin_reading::{Epoch, Outcome, Page, SignedPage, SignedReading};
 use serde::Serialize;
 
 use super::{Export, STRETCH_EPOCHS};
@@ -31,6 +31,9 @@ pub struct Lines {
     pub text: Vec<u8>,
     /// The first epochs of the pages that are there with all their readings.
     pub closed: BTreeSet<Epoch>,
+    /// The first and the last.
+    pub readings: Option<RangeInclusive<SignedReading>>,
+    pub names_a_datum: bool,
 }
 
 impl Lines {
@@ -106,6 +109,10 @@ impl Stretch {
         for epochs in self.page_epochs() {
             let outcomes = Vec::from_iter(epochs.clone().map(json));
             outcomes.iter().for_each(|outcome| lines.push(outcome));
+            lines.names_a_datum |= outcomes.iter().any(|it| it.datum.is_some());
+            for signed in outcomes.iter().filter_map(OutcomeJson::signed_reading) {
+                lines.readings = Some(lines.readings.map_or(signed, |it| *it.start())..=signed);
+            }
             if let Some(signed) = self.pages.get(epochs.start()) {
                 lines.push(&PageJson::from(signed.clone()));
                 let readings = outcomes.iter().filter_map(OutcomeJson::signed_reading);

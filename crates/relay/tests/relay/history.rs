@@ -5,6 +5,7 @@ use std::process::Command;
 
 use basin_api::wire::{PageJson, key_to_pem};
 use basin_reading::{Epoch, Page, Schedule, SignedPage};
+use basin_relay::audit::datums::Proved;
 use basin_relay::audit::{AuditError, Extent, Flaw, Report, audit};
 use serde_json::{Value, json};
 
@@ -71,6 +72,7 @@ fn a_true_history_passes_and_the_report_says_what_no_page_covers() {
     let report = verdict_on(&true_lines()).unwrap();
     let (covered, uncovered) = (FIRST..=END - 6, Some(END - 5..=END - 1));
     let expected = Report {
+        datums_proved: Proved::Nothing,
         datums: vec![(FIRST + 1, None)],
         reach: REACH,
         pages: 3,
@@ -303,10 +305,8 @@ fn the_first_bad_line_of_a_long_file_is_named_whichever_check_finds_it() {
     }
 }
 
-/// No page or reading signs a datum.
 #[test]
-#[should_panic(expected = "a false datum passes")]
-fn known_issue_an_audit_notices_a_datum_that_the_reach_never_had() {
+fn an_audit_notices_a_datum_that_the_reach_never_had() {
     let mut lines = true_lines();
     assert!(verdict_on(&lines).is_ok());
     lines

@@ -8,6 +8,7 @@ mod calibration;
 mod catching_up;
 mod closing;
 mod crowds;
+mod datum_proofs;
 mod doctored;
 mod exports;
 mod floods;
