@@ -105,6 +105,7 @@ impl Archive {
 
     /// For its owner, before anything is served.
     pub fn kept_rosters(&self) -> Result<KeptRosters, StoreError> {
+        self.recall_a_leap()?;
         let (is_marked, found) = (saved::exists(&self.dir().join(MARKER))?, self.read_rosters()?);
         found.iter().for_each(|_| self.mark());
         lock(&self.keeping().saved).clone_from(&found);

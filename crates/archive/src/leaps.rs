@@ -7,9 +7,12 @@
 
 use basin_reading::{Epoch, Outcome, Scale};
 
-use crate::{Archive, lock};
+use crate::durable::{self, PUBLIC_MODE};
+use crate::{Archive, StoreError, lock, saved};
 
 const LEAP_MM: u32 = 10_000;
+/// The leap that is not explained yet, so that a restart opens no gate.
+const NAME: &str = "unproved-leap";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Leap {
@@ -38,21 +41,41 @@ impl Archive {
             };
             (leap, last) = (from.map(|from| Leap { from, to, level_mm }), (to, level_mm));
         }
-        if leap.is_some() {
-            if std::mem::replace(&mut *lock(self.leap()), leap).is_none() {
+        // Without rosters a server names no datum at all.
+        if let Some(new @ Leap { from, to, level_mm }) =
+            leap.filter(|it| self.roster_at(it.to).is_some())
+        {
+            let mut held = lock(self.leap());
+            if held.replace(new).is_none_or(|it| it.from != from) {
+                let text = serde_json::json!((from, to, level_mm)).to_string();
+                if let Err(error) =
+                    durable::replace(&self.dir().join(NAME), text.as_bytes(), PUBLIC_MODE)
+                {
+                    tracing::warn!(%error, "cannot note that the level has leapt");
+                }
                 tracing::warn!(reach = %self.reach(), "the level has leapt by over 10 m, and is served once its datum is confirmed");
             }
+            drop(held);
             self.ask_the_witnesses();
         }
+    }
+
+    /// Called at a start, before anything is served.
+    pub(crate) fn recall_a_leap(&self) -> Result<(), StoreError> {
+        let path = self.dir().join(NAME);
+        let noted = saved::read_json(&path).unless_damaged()?;
+        let newest =
+            || self.store().newest_signed().and_then(|(to, it)| Some((to, to, it.level_mm()?)));
+        let leap = if saved::exists(&path)? { noted.or_else(newest) } else { None };
+        *lock(self.leap()) = leap.map(|(from, to, level_mm)| Leap { from, to, level_mm });
+        Ok(())
     }
 
     pub(crate) fn unexplained_leap(&self) -> Option<Leap> {
         let leap @ Leap { from, to, level_mm } = (*lock(self.leap()))?;
         let bound_mm = || Some(self.bracket(to)?.bound_mm(level_mm));
-        // Without rosters a server names no datum at all.
-        let is_explained = self.roster_at(to).is_none()
-            || self.knows_a_calibration(from, to)
-            || Scale::is_borne_out_by(bound_mm());
+        self.roster_at(to)?;
+        let is_explained = self.knows_a_calibration(from, to) || Scale::is_borne_out_by(bound_mm());
         if is_explained {
             self.accept_the_leap(leap);
         }
@@ -66,7 +89,11 @@ impl Archive {
 
     /// Unless a later reading has come since.
     pub(crate) fn accept_the_leap(&self, leap: Leap) {
-        if lock(self.leap()).take_if(|it| *it == leap).is_some() {
+        let mut held = lock(self.leap());
+        if held.take_if(|it| *it == leap).is_some() {
+            // If it stays, the next start only asks the witnesses again.
+            durable::remove_if_present(&self.dir().join(NAME)).ok();
+            drop(held);
             self.signal_change();
         }
     }
