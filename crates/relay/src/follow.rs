@@ -64,6 +64,7 @@ pub async fn supervise(reach: Arc<Reach>) {
     let mut tasks = JoinSet::new();
     let mut followers: BTreeMap<String, AbortHandle> = BTreeMap::new();
     let mut changes = reach.archive.changes();
+    tasks.spawn(crate::unproved::release(reach.clone()));
     loop {
         while tasks.try_join_next().is_some() {}
         followers.retain(|_, follower| !follower.is_finished());
@@ -110,6 +111,7 @@ fn status(reach: &Reach, told: &Told) -> Status {
     let metrics = [
         ("basin_relay_forgeries_total".to_owned(), reach.forgeries.load(Relaxed)),
         ("basin_relay_witnesses_heard".to_owned(), heard as u64),
+        ("basin_relay_unproved_readings".to_owned(), reach.unproved.count() as u64),
     ];
     let mut status = Status { metrics: metrics.into(), ..Status::default() };
     status.warnings.extend(lock(&reach.unsaved).clone());
@@ -325,7 +327,9 @@ async fn take_latest(reach: &Arc<Reach>, source: &str) -> Result<(), Fault> {
                 return Err(Fault::UnknownDatum);
             }
             admit_outcome(reach, EventJson { outcome, proof: None, clock_ms: None, parked: false })
-                .await
+                .await?;
+            let is_waiting = reach.unproved.has(outcome.epoch);
+            if is_waiting { Err(Fault::UnknownDatum) } else { Ok(()) }
         }
         Err(ClientError::Refused { code: Code::NoReading, .. }) => Ok(()),
         Err(error) => Err(error.into()),

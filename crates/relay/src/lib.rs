@@ -47,6 +47,7 @@ mod silent;
 pub mod spares;
 mod stages;
 mod sweep;
+mod unproved;
 mod verifier;
 mod voucher;
 

@@ -44,19 +44,22 @@ pub async fn next_event(
 /// joining or has left hears of readings and gets no reports, so its stream can overtake those of the others.
 /// A relay that had too few for the last epoch expects none, and does not wait.
 pub async fn await_bracket(archive: &Archive, epoch: Epoch) {
-    let has_bracket = |it| archive.has_reports_in_memory(it) && archive.bracket(it).is_some();
     let is_new = archive.store().newest_signed().is_some_and(|(newest, _)| newest < epoch);
-    if !is_new || has_bracket(epoch) || !has_bracket(epoch - 1) {
-        return;
+    if is_new && !has_bracket(archive, epoch) && has_bracket(archive, epoch - 1) {
+        let quarter = Duration::from_millis(archive.schedule().period_ms / 4);
+        tokio::time::timeout(quarter.min(BRACKET_WAIT), until_a_bracket(archive, epoch)).await.ok();
     }
+}
+
+pub async fn until_a_bracket(archive: &Archive, epoch: Epoch) {
     let mut arrivals = archive.report_arrivals();
-    let comes = async {
-        while !has_bracket(epoch) {
-            arrivals.changed().await.ok();
-        }
-    };
-    let quarter = Duration::from_millis(archive.schedule().period_ms / 4);
-    tokio::time::timeout(quarter.min(BRACKET_WAIT), comes).await.ok();
+    while !has_bracket(archive, epoch) {
+        arrivals.changed().await.ok();
+    }
+}
+
+fn has_bracket(archive: &Archive, epoch: Epoch) -> bool {
+    archive.has_reports_in_memory(epoch) && archive.bracket(epoch).is_some()
 }
 
 /// Holds a new reading back until its reports would outlast a power cut. The stations keep none of a signed

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use basin_api::wire::{DatumName, ReportsJson, VoucherWithRosterJson};
 use basin_protocol::roster::{Calibration, Table};
-use basin_reading::{Epoch, Report, SignedReport};
+use basin_reading::{Epoch, Outcome, Report, SignedReport};
 use basin_residents::StagesByDatum;
 
 use crate::rig::*;
@@ -334,7 +334,7 @@ async fn a_relay_that_has_lost_its_rosters_serves_no_reading_without_its_datum()
     );
 }
 
-/// With no earlier reading, a relay cannot tell this witness from an honest one of a reach that has no new datum.
+/// A relay that has never held a report takes this witness for an honest one whose reports have expired.
 #[tokio::test]
 #[should_panic(expected = "it serves the reading on the old datum")]
 async fn known_issue_a_lying_witness_gets_no_reading_served_before_the_roster_of_its_datum() {
@@ -349,6 +349,64 @@ async fn known_issue_a_lying_witness_gets_no_reading_served_before_the_roster_of
         served.contains("NAVD88") || !served.contains("level_mm"),
         "it serves the reading on the old datum"
     );
+}
+
+/// The relay hears only one witness of five. That gives it a reading with its reports, and then one without,
+/// which is 1 mm higher and is returned.
+async fn after_a_bare_reading(is_calibrated: bool) -> (Rig, RunningRelay, (Epoch, Outcome)) {
+    let mut rig = Rig::of(Group::unhurried(), 3, 5);
+    rig.start(0..1);
+    let (relay, epoch) = (rig.relay(), rig.group.now() - 1);
+    let [proved, bare] =
+        [(epoch - 1, 1000), (epoch, 1001)].map(|it| rig.group.reading_of(it.0, it.1));
+    let reports = crate::reports::reports(&rig, epoch - 1, 1..=16, 1000);
+    rig.witnesses[0].archive.publish_reports(epoch - 1, &reports);
+    rig.witnesses[0].record(&[proved]);
+    relay.until_holding(proved).await;
+    crate::reports::until_holding(&relay, epoch - 1, 16).await;
+    relay.archive.sync_reports().unwrap();
+    if is_calibrated {
+        calibrate(&mut rig, epoch);
+    }
+    rig.witnesses[0].record(&[bare]);
+    until_it_doubts(&relay, epoch).await;
+    assert!(level_at(&relay, epoch - 1).await.contains("level_mm"));
+    (rig, relay, bare)
+}
+
+async fn until_it_doubts(relay: &RunningRelay, epoch: Epoch) {
+    let waits = async || relay.metric("basin_relay_unproved_readings") == 1;
+    eventually("it has the reading", async || {
+        waits().await || relay.archive.outcome(epoch).is_some()
+    })
+    .await;
+    assert!(!level_at(relay, epoch).await.contains("level_mm"), "it serves the reading");
+}
+
+#[tokio::test]
+async fn a_lying_witness_gets_no_reading_served_after_the_least_change_of_datum_or_a_restart() {
+    let (mut rig, relay, (epoch, _)) = after_a_bare_reading(true).await;
+    drop(relay);
+    let relay = rig.relay();
+    until_it_doubts(&relay, epoch).await;
+    rig.start(1..2);
+    rig.hear_the_others(1);
+    eventually("the datum", async || level_at(&relay, epoch).await.contains("NAVD88")).await;
+}
+
+#[tokio::test]
+async fn one_honest_witness_proves_a_reading_by_its_reports_or_by_the_others_word() {
+    for has_reports in [true, false] {
+        let (rig, relay, bare @ (epoch, _)) = after_a_bare_reading(false).await;
+        if has_reports {
+            // They prove its scale, though they give no narrow bound.
+            let reports = crate::reports::reports(&rig, epoch, 1..=15, 1400);
+            rig.witnesses[0].archive.publish_reports(epoch, &reports);
+        } else {
+            rig.hear_the_others(0);
+        }
+        relay.until_holding(bare).await;
+    }
 }
 
 /// The relay hears only one witness of five, which gives it a calm reading and then one that is 300 m higher.
@@ -382,6 +440,16 @@ async fn a_reading_that_leaps_waits_for_the_roster_that_a_lying_witness_hides() 
 }
 
 #[tokio::test]
+async fn a_leap_is_still_held_back_after_a_restart() {
+    let (mut rig, relay, epoch) = after_a_leap(true).await;
+    drop(relay);
+    let relay = rig.relay();
+    assert!(!level_at(&relay, epoch).await.contains("level_mm"), "it serves the leap");
+    rig.start(1..2);
+    eventually("the datum", async || level_at(&relay, epoch).await.contains("NAVD88")).await;
+}
+
+#[tokio::test]
 async fn a_true_leap_is_served_on_a_quorums_word() {
     let (rig, relay, epoch) = after_a_leap(false).await;
     rig.hear_the_others(0);
@@ -408,11 +476,14 @@ async fn an_export_takes_the_datum_from_the_rosters_and_not_from_a_server() {
     let server = Node::keyed(1, &rig.group, first);
     server.hold(&rig.group.history(first..first + 3, &[]));
     calibrate(&mut rig, first + 1);
+    let voucher = Node::keyed(2, &rig.group, first);
+    voucher.learn(&rig.rosters);
+    voucher.archive.publish_voucher(rig.group.vouch_for(rig.rosters.newest()));
     let export = basin_relay::export::Export {
         reach: REACH,
         schedule: rig.group.schedule,
         key: rig.group.key(),
-        servers: vec![server.member.http.clone()],
+        servers: vec![server.member.http.clone(), voucher.member.http.clone()],
         roster: None,
         closed_from: None,
         rosters: Some(rig.rosters.clone().into()),

@@ -290,6 +290,8 @@ async fn a_reading_that_overtakes_its_reports_from_another_witness_waits_for_the
 
     let alone = rig.group.reading_of(epoch + 1, 1450);
     outsider.record(&[alone]);
+    // Without any reports, it takes a quorum's word for the scale.
+    rig.hear_the_others(0);
     relay.until_holding(alone).await;
 }
 
