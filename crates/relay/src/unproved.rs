@@ -8,6 +8,9 @@
 //! - a later roster, a closing, or a later reading that has been recorded.
 //!
 //! What waits is only in memory, and is a gap to everybody else. So no route needs a check, and nor does a start.
+//!
+//! A server without any file of reports takes readings as they come, but for a leap. It may be copying a reach
+//! that stopped long ago, of which nobody has reports or witnesses to ask.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
@@ -41,6 +44,10 @@ impl Unproved {
         news: Vec<(Epoch, Outcome)>,
         confirmed: Option<Epoch>,
     ) -> Vec<(Epoch, Outcome)> {
+        let has_had_reports = archive.report_files().is_some_and(|it| !it.spans().is_empty());
+        if !has_had_reports && self.count() == 0 {
+            return news;
+        }
         let mut epochs = BTreeSet::from_iter(news.iter().map(|it| it.0));
         epochs.extend(lock(&self.readings).keys().rev().take(NEWEST_TRIED));
         let proved = proved_through(archive, &epochs).max(confirmed);
