@@ -72,6 +72,7 @@ pub const HELP: &[(&str, &str)] = &[
     ("basin_parked", "1 while this witness has parked the reach. The label says what the witness lacks."),
     ("basin_parked_epochs_total", "Epochs for which this witness has parked the reach."),
     // Relays.
+    ("basin_relay_unproved_readings", "Readings that wait for a proof of their scale."),
     ("basin_relay_witnesses_heard", "Witnesses that the relay is following."),
     ("basin_relay_forgeries_total", "Forged readings, pages and proofs that servers have given the relay."),
     ("basin_relay_can_warn", "1 while the relay can warn of the reach's floods. Absent if it has no flood stages for the reach."),
