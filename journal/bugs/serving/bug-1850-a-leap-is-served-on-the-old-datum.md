@@ -18,4 +18,8 @@
 
 **Cost.** A true leap of over 10 m stops a server's levels for one round trip, unless it holds the reports. One that hears no quorum and gets no reports stays so.
 
-**Left.** A change of datum of under 10 m, a server with no earlier reading (`known_issue_a_lying_witness_gets_no_reading_served…`), and one that restarts after the leap and still hears only the liar. In the first two, an honest witness that is heard alone sends the very same bytes.
+**The second fix.** A relay now records no reading until its reports or a quorum's word prove its scale, however small the step: [decision](../../relays/proofs-of-a-datum.md#at-a-relay). A leap is noted on disk, so a restart opens no gate.
+The tests are `a_lying_witness_gets_no_reading_served_after_the_least_change_of_datum_or_a_restart`, `one_honest_witness_proves_a_reading_by_its_reports_or_by_the_others_word` and `a_leap_is_still_held_back_after_a_restart`.
+A relay that gets a reading with neither proof now leaves it a gap, and warns of no flood by it.
+
+**Left.** A change of datum of under 10 m, or no earlier reading, at a station, a witness, or a relay that holds no report at all (`known_issue_a_lying_witness_gets_no_reading_served…`).

@@ -1,0 +1,39 @@
+# Proofs of a datum
+
+**The problem.** A reading's text names no datum, and that text stays. So `audit` passed a false datum ([bug 2183](../bugs/serving/bug-2183-an-audit-passes-a-false-datum.md)), a Python stream missed a small change ([1923](../bugs/serving/bug-1923-a-stream-misses-a-small-change-of-datum.md)), and a lying witness had a reading served on the old datum ([1850](../bugs/serving/bug-1850-a-leap-is-served-on-the-old-datum.md)).
+The first fixes guessed from a step of the level, of 20 mm or 10 m.
+
+**One proof serves all three.** Signed rosters give the datums up to the newest one's date. What remains is to show that no later roster covers a reading. The witnesses' word shows that if it is asked for after the reading came, and so do 15 reports of its epoch, which sign their scale. Either covers all earlier epochs too, so a long replay needs one proof.
+
+## In an export
+
+| Option | Result |
+|---|---|
+| A `scale` line in the pages of calibrated reaches | Not built. It alone would show that a file has been stripped of every datum. But the released `audit`, `verify` and Python client, and the manual's `jq` script, would refuse every new page of such a reach. Pages from before the upgrade would still prove nothing |
+| Lines of a new kind, with the voucher and the rosters | Rejected. Readers take every line without `page` for an outcome |
+| The same as JSON inside an outcome's line | Rejected. The released `verify` refuses a signature where it cannot check one |
+| Reports of the last reading, to show that no roster follows | Rejected. They expire, and a station keeps none of the past |
+| **One opaque field on the last lines, with the witnesses' word** | Chosen |
+
+An earlier estimate held that the rosters would not fit, since a line may have 256 KiB. They need not share a line. The nonce comes from the last reading's signature: a page's hash would not do, since a still river makes that predictable.
+
+An export without the witnesses' word passes, and the audit says so in capitals. To refuse it would fail true exports of a reach whose witnesses are down, and would gain little while a stripped file must pass.
+
+## At a relay
+
+The earlier gate refused every route while one reading was in doubt, so it could only be used for rare cases. The new one holds the reading back before it is recorded. That needs no check on any route and no file, and older readings are served meanwhile. In a healthy epoch the reports come first, so it costs nothing.
+It asks for no narrow bound. Stations sign their scale, so honest gauges that differ in a steep flood hold nothing up.
+
+| Option | Result |
+|---|---|
+| Every relay demands a proof: the commit "Try holding every reading without a proved scale at a relay" | 44 of 244 relay tests failed, in which one witness or a peer gives readings without reports. Most are only the stand-ins' shorthand. But a new relay also could not copy a reach that had stopped over `report_days` ago and had lost its witnesses, so that history would end with the old relay |
+| **Only a relay that holds any file of reports demands one** | Chosen. One test of 283 failed, whose last step was the bug's own scene |
+
+## At a station or a witness
+
+These keep the check for a leap, which is now also on disk. The same gate was not built there.
+
+- Their readings are recorded by the protocol, whose votes, warnings and pages rest on them. To leave a genuine reading a gap changes when a station may sign, and would need a model.
+- A gate in their server would need a round of questions whenever a reading comes without its proposal. That happens most in an overload, and each round costs five signatures at the witnesses.
+
+A likely way on is for the protocol to tell the archive the newest epoch for which it has checked a proposal, and for the server to go by that on each route.
