@@ -205,16 +205,13 @@ impl Terms {
     }
 
     /// One holder's share of that sharing, from its piece of each of the same dealings, by dealer.
+    /// Anybody can make up a sharing and pieces that fit it, so the caller has checked that it is their sum.
     pub fn combine_pieces(
         &self,
         sharing: &Sharing,
         holder: Holder,
         pieces: &BTreeMap<Holder, &Piece>,
     ) -> Result<Share, Error> {
-        // Anybody can make up shares of a key for fewer holders than the sharing's own threshold.
-        if (sharing.threshold(), sharing.holders()) != (self.threshold, self.holders) {
-            return Err(Error::Shape);
-        }
         let weights = self.weights(pieces.keys())?;
         let weighted = pieces.values().zip(&weights).map(|(piece, weight)| **piece.0 * weight);
         Share::checked(holder, &Zeroizing::new(weighted.sum()), sharing)

@@ -25,7 +25,7 @@ fn b3_a_station_sends_its_dealing_once_and_is_sent_none_and_no_plan_twice() {
             };
             Some(([letter.from, letter.to], letter.bytes.len(), is_a_dealing))
         });
-        // K5: a station is sent these once, and only if a witness does not call the result sound.
+        // K5: a station is sent these once, even beside a silent witness.
         let commitments = world.tap(|letter, message| {
             matches!(message, Message::Excerpts(it) if !it.commitments.is_empty())
                 .then_some((letter.to, letter.bytes.len()))
@@ -33,7 +33,7 @@ fn b3_a_station_sends_its_dealing_once_and_is_sent_none_and_no_plan_twice() {
         force_a_sharing(&mut world);
         world.run_epochs(3);
         let sent = commitments.take();
-        assert_eq!(sent.len(), if has_a_silent_witness { 30 } else { 0 });
+        assert_eq!(sent.len(), 30);
         assert!(sent.iter().all(|(_, bytes)| *bytes < 9_300), "{sent:?}");
         for station in world.ids(Role::Station) {
             let letters = letters.borrow();

@@ -2,7 +2,6 @@
 //!
 //! The witnesses share the stations out. The others send only what has brought no receipt a while
 //! later, so an excerpt crosses a radio once, and no witness can keep one from a station.
-//! Each witness then tells the stations whether the result is sound, so that they need not read it (K5).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +12,7 @@ use super::pieces::MAX_EXCERPTS;
 use super::{Acknowledgement, Excerpts, Receipts};
 use crate::log::{Log, Name};
 use crate::offence::{Offence, require};
-use crate::roster::{EntryId, MAX_WITNESSES, Rosters};
+use crate::roster::{MAX_WITNESSES, Rosters};
 
 /// A station that was away must still hear in time to complain.
 const DELTAS_TO_REPEAT: u64 = 16;
@@ -44,8 +43,6 @@ pub struct Carrier {
     /// The present plan's dealings of which it has made the excerpts.
     excerpted: BTreeSet<Name>,
     owed: BTreeMap<NodeKey, Vec<Owed>>,
-    /// The last result that it has checked.
-    checked: Option<EntryId>,
     sent_ms: u64,
     gave_way_ms: u64,
     wake_at_ms: Option<u64>,
@@ -86,7 +83,6 @@ impl Carrier {
 
     pub fn step(&mut self, now_ms: u64, me: &NodeKey, rosters: &Rosters, log: &Log) -> Deliveries {
         let mut out = Deliveries::default();
-        out.excerpts.extend(self.vouch(now_ms, rosters, log).into_iter().flatten());
         self.wake_at_ms = None;
         let Some(plan) = self.make_excerpts(me, rosters, log) else { return out };
         let (delta_ms, gave_way_ms) = (rosters.newest().delta_ms(), self.gave_way_ms);
@@ -114,26 +110,6 @@ impl Carrier {
         }
         self.wake_at_ms = self.owed.values().flatten().map(due_ms).min();
         out
-    }
-
-    /// K5: its word on a new result, if that is the sum of its dealings. Lying witnesses may have settled
-    /// it without this one. A station that the word would reach late has its share by then.
-    fn vouch(
-        &mut self,
-        now_ms: u64,
-        rosters: &Rosters,
-        log: &Log,
-    ) -> Option<Vec<(NodeKey, Excerpts)>> {
-        let (name, result) = log.results().next_back()?;
-        let is_new = now_ms.abs_diff(name.made_ms) < 4 * rosters.schedule().period_ms;
-        if self.checked == Some(name.id) || !is_new || result.plan.source.is_none() {
-            return None;
-        }
-        let dealings = log.dealings_of(result)?;
-        self.checked = Some(name.id);
-        let word = Excerpts { plan: result.plan.slot, sound: Some(name.id), ..Excerpts::default() };
-        let members = result.plan.keys.values().map(|it| (it.statement.author, word.clone()));
-        result.is_the_sum_of(&dealings, rosters).then(|| members.collect())
     }
 
     /// K5: what the dealers of this plan's result have signed.

@@ -43,7 +43,6 @@ pub use self::renewal::is_outdated;
 pub use self::repair::{Batch, Repair, Repairer, help};
 pub use self::vault::{HeldShare, Vault};
 pub use self::wipes::Wipes;
-use crate::roster::EntryId;
 use crate::seats::{Seat, Seats};
 use crate::statement::Digest;
 
@@ -62,8 +61,6 @@ pub struct Excerpts {
     /// The plan's slot.
     pub plan: u64,
     pub excerpts: Vec<Excerpt>,
-    /// K5: the plan's result, once the witness has found that its dealings add up to its sharing.
-    pub sound: Option<EntryId>,
     /// K5: those of the result's dealers, if the station has asked for them.
     pub commitments: BTreeMap<Seat, SignedCommitments>,
 }
@@ -77,6 +74,6 @@ pub struct Receipts {
     pub good: Vec<Receipt>,
     /// The dealers whose excerpts from this witness were bad. It needs their dealings to complain.
     pub doubted: Seats,
-    /// K5: some witness has not said that the result is sound, so the station will check that itself.
+    /// K5: the station has a piece of each of the result's dealers, and asks for what they have signed.
     pub wants_commitments: bool,
 }

@@ -15,7 +15,6 @@ use crate::orders::List;
 use crate::roster::{Change, Keep, MAX_STATIONS, MAX_WITNESSES, Waiver};
 use crate::seats::Seats;
 use crate::statement::{Signed, Statement, encode};
-use crate::view::Knowledge;
 use crate::wire::Message;
 
 fn plan(reach: &Reach) -> Plan {
@@ -222,8 +221,8 @@ fn with_key(sharing: &Sharing, key: [u8; 32]) -> Sharing {
 }
 
 /// How many stations take a share that the witnesses have made up, knowing only the public key.
-/// So many of the four say that the result is sound, and show the commitments that they have made.
-fn takers_of_made_up_shares(threshold: usize, holders: usize, liars: u8) -> usize {
+/// All four show the commitments that they have made.
+fn takers_of_made_up_shares(threshold: usize, holders: usize) -> usize {
     let ((mut reach, plan), rng) = (stale(), &mut entropy(7));
     reach.settle(Deed::Plan(plan.clone()));
     reach.run((0..5).chain(0..5));
@@ -248,11 +247,8 @@ fn takers_of_made_up_shares(threshold: usize, holders: usize, liars: u8) -> usiz
     let made_up = terms.combine(&Vec::from_iter(&dealings)).unwrap();
     result.sharing = with_key(&made_up, result.sharing.group_key());
     reach.settle(Deed::Result(result));
-    let (Knowledge { me, rosters, log, .. }, now_ms) = (&reach.known, reach.now_ms);
-    assert_eq!(Carrier::default().step(now_ms, me, rosters, log).excerpts, [], "an honest word");
-    word.sound = log.state().sharings.last().map(|it| it.id);
     for holder in &mut reach.holders {
-        (0..liars).for_each(|it| holder.on_excerpts(witness(it).key(), word.clone()).unwrap());
+        (0..4).for_each(|it| holder.on_excerpts(witness(it).key(), word.clone()).unwrap());
     }
     for _ in 0..2 {
         reach.run(0..5);
@@ -263,14 +259,10 @@ fn takers_of_made_up_shares(threshold: usize, holders: usize, liars: u8) -> usiz
 
 /// With a higher threshold all could be given a share. They would confirm it, and erase the real ones.
 #[test]
-fn k5_lying_witnesses_cannot_make_up_shares_for_a_quorum() {
-    assert_eq!(takers_of_made_up_shares(3, 5, 4), 2);
-    assert_eq!([takers_of_made_up_shares(5, 5, 4), takers_of_made_up_shares(6, 6, 4)], [0, 0]);
-}
-
-#[test]
-fn k5_three_lying_witnesses_cannot_make_up_a_share_for_anybody() {
-    assert_eq!(takers_of_made_up_shares(3, 5, 3), 0, "made-up shares are taken");
+fn k5_witnesses_that_all_lie_cannot_make_up_a_share_for_anybody() {
+    for (threshold, holders) in [(3, 5), (5, 5), (6, 6)] {
+        assert_eq!(takers_of_made_up_shares(threshold, holders), 0, "made-up shares are taken");
+    }
 }
 
 #[test]
