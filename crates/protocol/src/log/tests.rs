@@ -45,6 +45,18 @@ fn k4_no_record_changes_or_forgets_the_key() {
 }
 
 #[test]
+fn k4_an_emptied_founder_takes_a_key_without_a_proof_only_in_a_reach_that_is_older_than_proofs() {
+    for (ordered_version, is_taken) in [(12, true), (13, false)] {
+        let mut reach = Reach::founded(4);
+        let head = head(&reach, 0, |_| {});
+        amend(&mut reach.known.rosters, 1, Change::WireVersion(ordered_version));
+        reach.known.log = Log::new(station(0).key(), false, None, &Saved::new(), reach.now_ms);
+        assert_eq!(takes(&mut reach, head), Ok(is_taken));
+        assert_eq!(reach.known.log.key().is_some(), is_taken);
+    }
+}
+
+#[test]
 fn r4_witnesses_of_long_ago_settle_only_the_slot_that_the_log_left_them() {
     let mut reach = Reach::founded(4);
     amend(&mut reach.known.rosters, 1, Change::AddWitness(member(witness(4).key())));
