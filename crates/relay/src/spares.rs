@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -33,6 +34,7 @@ pub struct Copying {
     /// The witness has taken the later epochs' reports itself.
     end: Epoch,
     logged: Arc<Mutex<Logged>>,
+    gains: Arc<AtomicU64>,
 }
 
 /// Whose reports its own log of late ones has, as far as that has been read.
@@ -45,7 +47,18 @@ struct Logged {
 impl Copying {
     pub fn new(archive: Archive) -> Self {
         let door = Door::new(archive.clone()).into();
-        Self { door, end: archive.open_epoch(), archive, logged: Arc::default() }
+        Self {
+            door,
+            end: archive.open_epoch(),
+            archive,
+            logged: Arc::default(),
+            gains: Arc::default(),
+        }
+    }
+
+    /// How many genuine reports it has taken that it lacked.
+    pub fn gains(&self) -> u64 {
+        self.gains.load(Ordering::Relaxed)
     }
 
     /// Returns once what it has taken from this witness is on its disk.
@@ -108,7 +121,9 @@ impl Copying {
                 Err(unknown) => judged = Err(unknown),
             }
         }
-        self.archive.adopt_late_reports(&Vec::from_iter(news.into_values()))?;
+        let news = Vec::from_iter(news.into_values());
+        self.archive.adopt_late_reports(&news)?;
+        self.gains.fetch_add(news.len() as u64, Ordering::Relaxed);
         judged
     }
 
@@ -131,10 +146,23 @@ impl Copying {
                 let query = format!("{path}?from={}&to={}&raw=yes", window.start(), window.end());
                 let answer: Vec<ReportsJson> = client.get_json(witness, &query).await?;
                 let (own, known) = (self.clone(), rosters.clone());
-                spawn_blocking(move || own.door.take_answer(&known, window, &answer)).await??;
+                spawn_blocking(move || own.take_answer(&known, window, &answer)).await??;
             }
         }
         Ok(())
+    }
+
+    fn take_answer(
+        &self,
+        rosters: &Rosters,
+        window: RangeInclusive<Epoch>,
+        answer: &[ReportsJson],
+    ) -> Result<(), Untaken> {
+        let held = || window.clone().map(|it| self.archive.reports(it).len() as u64).sum::<u64>();
+        let before = held();
+        let taken = self.door.take_answer(rosters, window.clone(), answer);
+        self.gains.fetch_add(held().saturating_sub(before), Ordering::Relaxed);
+        taken
     }
 
     fn windows_with_gaps(

@@ -2,16 +2,10 @@
 //!
 //! While the relays are away those are the only copies, and the leaver's disk may be wiped at once.
 
-use std::time::{Duration, Instant};
-
 use crate::{Archive, lock};
-
-/// A lying witness can make the copying endless, so a removal waits no longer.
-const PATIENCE: Duration = Duration::from_secs(3600);
 
 pub(super) struct Handover {
     occasion: u64,
-    since: Instant,
     is_done: bool,
 }
 
@@ -20,9 +14,8 @@ impl Archive {
     pub fn has_copied_spare_reports(&self, occasion: u64) -> bool {
         let mut handover = lock(&self.held_reports().handover);
         handover.take_if(|it| it.occasion != occasion);
-        let it =
-            handover.get_or_insert(Handover { occasion, since: Instant::now(), is_done: false });
-        !self.has_spare_reports() || it.is_done || it.since.elapsed() >= PATIENCE
+        let it = handover.get_or_insert(Handover { occasion, is_done: false });
+        !self.has_spare_reports() || it.is_done
     }
 
     /// The last occasion for which the copying was asked for.

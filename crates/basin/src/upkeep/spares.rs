@@ -3,9 +3,12 @@
 //!
 //! Each is asked by a task of its own, so a slow or lying one holds up no other.
 
+mod tally;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::pin::pin;
+use std::time::Instant;
 
 use basin_api::client::{Client, ClientError};
 use basin_archive::{Archive, SPARE_REPORT_EPOCHS};
@@ -18,40 +21,18 @@ use futures_util::stream::FuturesUnordered;
 use tokio::time::sleep;
 use tracing::debug;
 
+use self::tally::{Progress, Tally, Try};
 use super::shortest_period;
 
 /// A witness that is away is asked again after so many.
 const PAUSE_PERIODS: u32 = 12;
-/// A removal waits for so many tries, a period apart. It cannot wait for ever, or a dead witness could not be removed.
-const TRIES: u32 = 4;
-
-/// How the copying from one witness stands.
-#[derive(Clone, Copy, Default)]
-struct Asked {
-    failures: u32,
-    /// It gave all that it has.
-    is_done: bool,
-}
-
-impl Asked {
-    fn note(&mut self, is_done: bool) {
-        (self.is_done, self.failures) = (is_done, self.failures.saturating_add((!is_done).into()));
-    }
-
-    fn holds_up_a_removal(&self) -> bool {
-        !self.is_done && self.failures < TRIES
-    }
-}
 
 /// One reach's copying, for the start or for a removal.
 struct Round {
     archive: Archive,
     occasion: Option<u64>,
     copying: Copying,
-    /// The witnesses that have been asked.
-    asked: BTreeMap<NodeKey, Asked>,
-    /// So many are to be asked.
-    witnesses: usize,
+    tally: Tally,
 }
 
 /// What one witness has yet to be asked for in one reach.
@@ -62,12 +43,13 @@ struct Errand {
     address: String,
 }
 
-type Results = Vec<(ReachId, Option<u64>, bool)>;
+type Results = Vec<(ReachId, Option<u64>, Try)>;
 
 /// After a start a reach waits until it has its history, which matters more.
 pub async fn run(client: &Client, upkeep: &Upkeep) -> Infallible {
     let (mut rounds, mut periods) = (BTreeMap::<ReachId, Round>::new(), 0_u32);
     let (mut tasks, mut busy) = (FuturesUnordered::new(), BTreeSet::new());
+    let mut progress = Progress::new(Instant::now());
     loop {
         let mut pause = pin!(sleep(shortest_period(upkeep)));
         loop {
@@ -76,11 +58,12 @@ pub async fn run(client: &Client, upkeep: &Upkeep) -> Infallible {
                 Some(ended) = tasks.next() => ended,
             };
             busy.remove(&witness);
-            for (reach, occasion, is_done) in results {
+            for (reach, occasion, ended) in results {
                 let round = rounds.get_mut(&reach).filter(|it| it.occasion == occasion);
-                round.into_iter().for_each(|it| it.note(witness, is_done));
+                round.into_iter().for_each(|it| it.note(witness, ended, &progress));
             }
         }
+        progress.note(Instant::now(), rounds.values().map(|it| it.copying.gains()).sum());
         periods = (periods + 1) % PAUSE_PERIODS;
         let mut errands = BTreeMap::<NodeKey, Vec<Errand>>::new();
         for reach in upkeep.reaches() {
@@ -100,13 +83,9 @@ pub async fn run(client: &Client, upkeep: &Upkeep) -> Infallible {
             let oldest = rosters.at(archive.open_epoch().saturating_sub(SPARE_REPORT_EPOCHS));
             let listed = rosters.since(oldest.generation).iter().flat_map(|it| &it.witnesses);
             let listed = BTreeMap::from_iter(listed.map(|it| (it.key, it)));
-            round.asked.retain(|key, _| listed.contains_key(key));
-            round.witnesses = listed.len();
+            round.tally.expect(listed.keys().copied(), &rosters.newest().witness_keys());
             for witness in listed.into_values().filter(|it| !busy.contains(&it.key)) {
-                let is_due = |it: &Asked| {
-                    (is_awaited && it.holds_up_a_removal()) || (!it.is_done && periods == 0)
-                };
-                if round.asked.get(&witness.key).is_none_or(is_due) {
+                if round.tally.is_due(&witness.key, is_awaited, periods == 0) {
                     let (copying, address) = (round.copying.clone(), witness.http.clone());
                     let (occasion, rosters) = (round.occasion, rosters.clone());
                     errands.entry(witness.key).or_default().push(Errand {
@@ -117,7 +96,7 @@ pub async fn run(client: &Client, upkeep: &Upkeep) -> Infallible {
                     });
                 }
             }
-            round.note_if_over();
+            round.note_if_over(&progress);
         }
         for (witness, errands) in errands {
             busy.insert(witness);
@@ -129,17 +108,16 @@ pub async fn run(client: &Client, upkeep: &Upkeep) -> Infallible {
 impl Round {
     fn new(archive: &Archive) -> Self {
         let (occasion, copying) = (archive.occasion_to_copy(), Copying::new(archive.clone()));
-        Self { archive: archive.clone(), occasion, copying, asked: BTreeMap::new(), witnesses: 0 }
+        Self { archive: archive.clone(), occasion, copying, tally: Tally::new(Instant::now()) }
     }
 
-    fn note(&mut self, witness: NodeKey, is_done: bool) {
-        self.asked.entry(witness).or_default().note(is_done);
-        self.note_if_over();
+    fn note(&mut self, witness: NodeKey, ended: Try, progress: &Progress) {
+        self.tally.note(&witness, ended);
+        self.note_if_over(progress);
     }
 
-    fn note_if_over(&self) {
-        let finished = self.asked.values().filter(|it| !it.holds_up_a_removal()).count();
-        let over = self.occasion.filter(|_| finished >= self.witnesses);
+    fn note_if_over(&self, progress: &Progress) {
+        let over = self.occasion.filter(|_| self.tally.is_over(Instant::now(), progress));
         over.into_iter().for_each(|it| self.archive.note_copied_for(it));
     }
 }
@@ -148,32 +126,21 @@ impl Round {
 async fn ask(client: &Client, errands: Vec<Errand>) -> Results {
     let (mut results, mut silent) = (Vec::new(), BTreeSet::new());
     for Errand { occasion, copying, rosters, address } in errands {
-        let reach = rosters.charter().reach;
+        let (reach, gains) = (rosters.charter().reach, copying.gains());
         let taken = match silent.contains(&address) {
             true => Err(ClientError::TimedOut.into()),
             false => copying.take_from(client, &rosters, &address).await,
         };
-        results.push((reach, occasion, taken.is_ok()));
+        let ended = match taken {
+            Ok(()) => Try::Done,
+            Err(_) if copying.gains() > gains => Try::BrokenOff,
+            Err(_) => Try::Failed,
+        };
+        results.push((reach, occasion, ended));
         if let Err(why) = taken {
             debug!(%reach, address, %why, "got no spare reports");
             silent.extend(matches!(why, Untaken::Client(ClientError::TimedOut)).then_some(address));
         }
     }
     results
-}
-
-#[cfg(test)]
-mod tests {
-    use super::Asked;
-
-    #[test]
-    fn a_failed_copy_holds_up_a_removal_until_it_succeeds_or_has_failed_four_times() {
-        let holds_up = |results: &[bool]| {
-            let mut asked = Asked::default();
-            results.iter().for_each(|it| asked.note(*it));
-            asked.holds_up_a_removal()
-        };
-        assert!(holds_up(&[false]) && holds_up(&[false; 3]));
-        assert!(!holds_up(&[true]) && !holds_up(&[false, true]) && !holds_up(&[false; 4]));
-    }
 }

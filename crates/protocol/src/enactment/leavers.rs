@@ -60,7 +60,8 @@ impl Review<'_> {
     pub(super) fn judge_history(&self, step: &Step, next: &Roster) -> Result<(), Wait> {
         // A word may be older than the newest page.
         let end = self.state.first_unpaged().unwrap_or(0).saturating_sub(2 * Page::EPOCHS);
-        let has_history = self.state.founding.is_some_and(|it| it.first_epoch < end);
+        // Even a reach without a page has reports, and a word is given only once those are copied.
+        let has_history = self.state.founding.is_some();
         let words = next.witnesses.iter().filter_map(|it| self.word_of(&it.key));
         let is_held =
             words.filter(|it| it.whole_before >= end).count() >= next.witness_quorum().one_honest();

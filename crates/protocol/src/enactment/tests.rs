@@ -57,7 +57,8 @@ fn announce(reach: &mut Reach, nodes: impl IntoIterator<Item = Arc<Identity>>) {
     for node in nodes {
         let (author, rosters) = (node.key(), &reach.known.rosters);
         let (roster, epoch) = (rosters.newest().scope, reach.view().epoch());
-        let ready = Ready { author, roster, epoch, whole_before: 0, wire_versions: (8, 9) };
+        let whole_before = rosters.newest().witness_seat(&author).map_or(0, |_| epoch);
+        let ready = Ready { author, roster, epoch, whole_before, wire_versions: (8, 9) };
         let ready = Signed::new(ready, rosters.charter().scope, &node);
         reach.readiness.on_ready(rosters, author, ready).unwrap();
     }
@@ -306,16 +307,18 @@ fn r4_a_removal_waits_until_two_that_stay_hold_the_history() {
     let mut reach = ordered([remove(0)]);
     announce(&mut reach, (0..4).map(witness));
     let (at, mut state) = (reach.situation(), reach.known.log.state().clone());
-    state.page = Some((state.sharings[0].id, reach.first_epoch() + 1000));
-    let states = [[0, 1], [1, 2]].map(|holders| {
-        let mut ready = reach.readiness.all();
-        for Signed { statement: word, .. } in &mut ready {
-            let is_whole = holders.iter().any(|it| witness(*it).key() == word.author);
-            word.whole_before = if is_whole { u64::MAX } else { 0 };
-        }
-        Review { state: &state, ..review(&at, &ready).unwrap() }.report().steps.remove(0)
-    });
-    assert_eq!(states, [StepState::Waiting(Wait::History), StepState::Ready]);
+    for page in [Some((state.sharings[0].id, reach.first_epoch() + 1000)), None] {
+        state.page = page;
+        let states = [[0, 1], [1, 2]].map(|holders| {
+            let mut ready = reach.readiness.all();
+            for Signed { statement: word, .. } in &mut ready {
+                let is_whole = holders.iter().any(|it| witness(*it).key() == word.author);
+                word.whole_before = if is_whole { u64::MAX } else { 0 };
+            }
+            Review { state: &state, ..review(&at, &ready).unwrap() }.report().steps.remove(0)
+        });
+        assert_eq!(states, [StepState::Waiting(Wait::History), StepState::Ready], "{page:?}");
+    }
 }
 
 #[test]
