@@ -84,8 +84,7 @@ def test_a_datum_that_waits_stops_no_vacate(tmp_path):
         order(basin, ["vacate,r01-s02,,,"])
 
 
-@pytest.mark.xfail(strict=True, raises=RigError, reason="the datum and the swap await each other")
-def test_known_issue_a_datum_does_not_wait_for_a_gauge_that_its_list_replaces(tmp_path):
+def test_a_datum_does_not_wait_for_a_gauge_that_its_list_replaces(tmp_path):
     with steady(tmp_path, stations=4) as basin:
         order(basin, to_datum("OLD", 1, 2, 3, 4))
         lose(basin, "r01-s02")

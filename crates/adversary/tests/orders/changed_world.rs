@@ -193,19 +193,18 @@ fn known_issue_a_datum_counts_the_newcomers_of_two_swaps() {
 }
 
 #[test]
-#[should_panic(expected = "the reach is dark")]
-fn known_issue_a_datum_beside_a_closing_leaves_a_reach_that_signs_no_gap() {
+fn o11_a_datum_beside_a_closing_leaves_a_reach_that_signs_no_gap() {
     let (mut world, datum) = datum_that_lacks_a_gauge();
     let steps = plan(&world, [datum, Change::Close]);
     send(&mut world, steps);
-    let epochs = world.run_epochs(12);
+    let epochs = world.run_epochs(20);
+    assert!(world.roster().annex.closed_from.is_some(), "{:?}", world.steps());
     let end = world.roster().annex.closed_from.unwrap_or(epochs.end).min(epochs.end);
     assert!((epochs.start..end).all(|it| world.level_mm(it).is_some()), "the reach is dark");
 }
 
 #[test]
-#[should_panic(expected = "the reach is dark")]
-fn known_issue_a_datum_waits_for_gauges_beside_a_rebuild_whose_newcomer_is_away() {
+fn o11_a_datum_waits_for_gauges_beside_a_rebuild_whose_newcomer_is_away() {
     let (mut world, datum) = datum_that_lacks_a_gauge();
     let mut rebuild = rebuilding::rebuild_with(&mut world, 0, None).change;
     let Change::SwapCalibrated { gauge, incoming, .. } = &mut rebuild else { unreachable!() };
@@ -215,6 +214,18 @@ fn known_issue_a_datum_waits_for_gauges_beside_a_rebuild_whose_newcomer_is_away(
     let steps = plan(&world, [datum, rebuild]);
     rebuilding::hand_in(&mut world, steps);
     assert!(world.run_epochs(12).all(|it| world.level_mm(it).is_some()), "the reach is dark");
+
+    world.restart(newcomer);
+    see_through(&mut world, 2 * MINUTE_MS);
+    assert_eq!(world.generation(), 2);
+}
+
+#[test]
+fn o11_a_datum_that_has_its_gauges_is_enacted_before_a_closing() {
+    let mut world = still_river(6);
+    let steps = plan(&world, [survey(&world, Some("NEW"), 0..5, 1000), Change::Close]);
+    send(&mut world, steps);
+    assert!(world.run_until(MINUTE_MS, |it| it.generation() == 2), "{:?}", world.steps());
 }
 
 #[test]
@@ -231,6 +242,31 @@ fn known_issue_a_datum_counts_the_gauge_that_replaces_a_dead_one_once_that_has_l
     assert!(world.run_until(2 * MINUTE_MS, |it| it.generation() == 2), "the datum waits");
     world.run_epochs(4);
     assert_signs(&mut world, 3, STAGE_MM + 1000);
+}
+
+#[test]
+fn o11_a_dead_gauge_is_swapped_before_the_datum_that_needs_it_and_no_epoch_is_missed() {
+    let mut world = still_river(6);
+    let old = survey(&world, Some("OLD"), 0..6, 1000);
+    carry_out(&mut world, old);
+    world.crash(0);
+    let swap = swap(&mut world, 0);
+    let newcomer = *world.ids(Role::Station).last().unwrap();
+    world.set_gauge(newcomer, |_| None);
+    let tables = [1, 2, 3, newcomer].map(|id| (world.node(id).member.key, table(301_000))).into();
+    let datum = Some("NEW".to_owned().try_into().unwrap());
+    let steps = plan(&world, [swap, Calibration { datum, tables, ..Default::default() }.into()]);
+    let unannounced = Step::from(steps[0].change.clone());
+    assert!(unannounced.apply(world.roster(), world.epoch() + 9, |_| false).is_err());
+    let first = world.epoch();
+    send(&mut world, steps);
+    assert_signs(&mut world, 16, STAGE_MM + 1000);
+    assert_eq!(world.generation(), 2, "the newcomer is seated, and the datum waits for its gauge");
+
+    world.set_gauge(newcomer, |_| Some(STAGE_MM));
+    see_through(&mut world, 2 * MINUTE_MS);
+    assert_signs(&mut world, 3, STAGE_MM + 301_000);
+    assert_eq!(world.latencies(first..world.epoch()).missed, 0);
 }
 
 #[test]
@@ -254,7 +290,8 @@ fn o11_a_closing_or_a_rebuild_does_not_wait_for_gauges_behind_a_datum() {
         }
         let steps = plan(&world, [datum, urgent]);
         send(&mut world, steps);
-        assert!(world.run_until(2 * MINUTE_MS, |it| it.generation() == 2), "{:?}", world.steps());
+        let is_enacted = |it: &World| matches!(it.steps()[..], [_, StepState::Enacted { .. }]);
+        assert!(world.run_until(2 * MINUTE_MS, is_enacted), "{:?}", world.steps());
     }
 }
 

@@ -15,7 +15,7 @@ type Wish = (Option<usize>, Step);
 ///
 /// The calibration comes before the swaps, so a leaver needs a table on a new datum as the others do,
 /// unless it is `absent`. A reach's first datum can follow the swaps instead, since no table is needed before it.
-/// The flag says that it must.
+/// The flag says that it must. A swap whose newcomer the calibration still names must come before it in any case.
 pub fn joined(
     wishes: Vec<Wish>,
     roster: &KnownRoster,
@@ -53,7 +53,12 @@ pub fn joined(
         let leavers = others.iter().flat_map(|(_, it)| it.change.leaving_stations());
         leavers.for_each(|it| leave_out(&mut whole, it));
     } else {
+        let early = gauges_to_replace_first(&whole, &others, roster, absent);
+        early.iter().for_each(|it| leave_out(&mut whole, it));
         for (_, Step { change, conditions }) in &mut others {
+            if change.swap().is_some_and(|(leaver, _)| early.contains(leaver)) {
+                continue;
+            }
             let mut take_gauge = |incoming: &Member| {
                 let table = whole.tables.remove(&incoming.key).flatten();
                 let position = whole.positions.remove(&incoming.key);
@@ -88,6 +93,30 @@ pub fn joined(
         others.insert(0, (parts[0].0, Step { change: whole.into(), conditions }));
     }
     Ok((others, silenced.is_some()))
+}
+
+/// The absent stations that are swapped before a new datum, since the datum would wait for their gauges
+/// while their swaps waited for the datum. Their newcomers get their tables with the datum, and report
+/// nothing until then, as the leavers do. A reach that is dark needs a rebuild, which no datum holds up.
+fn gauges_to_replace_first(
+    calibration: &Calibration,
+    others: &[Wish],
+    roster: &KnownRoster,
+    absent: &BTreeSet<NodeKey>,
+) -> BTreeSet<NodeKey> {
+    let has_a_table = |key: &NodeKey| calibration.tables.get(key).is_some_and(Option::is_some);
+    let is_out = |key: &NodeKey| key.is_vacant() || absent.contains(key);
+    let running = || roster.stations.iter().filter(|it| !is_out(&it.key));
+    let needed = roster.quorum().honest_alone();
+    let is_new = calibration.datum.is_some()
+        && !Datum::are_same(calibration.datum.as_ref(), roster.annex.datum.as_ref());
+    let would_wait = is_new
+        && running().count() >= needed
+        && running().filter(|it| has_a_table(&it.key)).count() < needed;
+    let changes = others.iter().map(|(_, it)| &it.change).filter(|it| it.bequest().is_none());
+    let swaps = changes.filter_map(Change::swap);
+    let early = swaps.filter(|(leaver, it)| would_wait && is_out(leaver) && has_a_table(&it.key));
+    early.map(|(leaver, _)| *leaver).collect()
 }
 
 fn leave_out(calibration: &mut Calibration, station: &NodeKey) {
@@ -242,12 +271,18 @@ fn check_changes(before: &Roster, changes: &[&Change]) -> Result<BTreeSet<String
 }
 
 /// A seat that a `later` step fills counts as reporting. [`joined`] lets its leaver lack a table only if it
-/// is absent, and so reports nothing as it is.
+/// is absent, and so reports nothing as it is. The same goes for a newcomer that awaits a later step's table.
 fn check_roster(before: &Roster, after: &Roster, later: &[&Change]) -> Result<Option<String>> {
     let is_replaced = |key| later.iter().filter_map(|it| it.swap()).any(|(it, _)| *it == key);
+    let is_calibrated_later = |key: NodeKey| {
+        let mut calibrations = later.iter().filter_map(|it| it.calibration());
+        before.stations.iter().all(|it| it.key != key)
+            && calibrations.any(|it| it.tables.get(&key).is_some_and(Option::is_some))
+    };
     let seated = after.stations.iter().filter(|it| !it.is_vacant());
-    let (silent, reporting): (Vec<_>, Vec<_>) =
-        seated.partition(|it| after.annex.awaits_table(&it.key) && !is_replaced(it.key));
+    let (silent, reporting): (Vec<_>, Vec<_>) = seated.partition(|it| {
+        after.annex.awaits_table(&it.key) && !is_replaced(it.key) && !is_calibrated_later(it.key)
+    });
     let was_silent = |key: &NodeKey| {
         before.annex.awaits_table(key) && before.stations.iter().any(|it| it.key == *key)
     };

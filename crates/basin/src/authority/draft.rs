@@ -391,17 +391,21 @@ impl Drafter<'_> {
         let is_late;
         (self.wishes, is_late) =
             calibrations::joined(self.wishes, &self.register.newest(), &self.standing.absent)?;
+        let calibrations = self.wishes.iter().filter_map(|(_, it)| it.change.calibration());
+        let named =
+            BTreeSet::from_iter(calibrations.flat_map(|it| Vec::from_iter(it.stations().copied())));
         // O6: a dead leaver holds up the erasure for which a living one must wait, so it goes first.
         self.wishes.sort_by_key(|(_, step)| match (&step.change, step.change.swap()) {
             (Change::Vacate(_), _) => 0,
-            (Change::Recalibrate(_), _) if !is_late => 1,
-            (Change::Recalibrate(_), _) => 5,
-            (_, Some((outgoing, _))) if self.standing.absent.contains(outgoing) => 2,
-            (_, Some(_)) if step.conditions.is_guarded => 2,
-            (_, Some(_)) => 3,
-            (Change::Authority(_), _) => 6,
-            (Change::Close, _) => 7,
-            _ => 4,
+            (_, Some((_, incoming))) if !is_late && named.contains(&incoming.key) => 1,
+            (Change::Recalibrate(_), _) if !is_late => 2,
+            (Change::Recalibrate(_), _) => 6,
+            (_, Some((outgoing, _))) if self.standing.absent.contains(outgoing) => 3,
+            (_, Some(_)) if step.conditions.is_guarded => 3,
+            (_, Some(_)) => 4,
+            (Change::Authority(_), _) => 7,
+            (Change::Close, _) => 8,
+            _ => 5,
         });
         self.drop_what_is_done();
         let changes = self.wishes.iter().map(|(_, it)| it.change.clone());

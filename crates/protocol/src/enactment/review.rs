@@ -88,8 +88,11 @@ impl Review<'_> {
     fn enactment(&self, index: u8, skipped: Seats) -> Option<Enactment> {
         let (list, roster) = (self.log.list()?, self.rosters.newest());
         let step = list.statement.steps.get(usize::from(index))?;
+        let heirs = self.heirs_behind((step, index));
         let needed = self.ready.iter().filter(|Signed { statement: it, .. }| {
-            it.is_good(roster, self.time_ms) && needs_word_of(&step.change, roster, &it.author)
+            it.is_good(roster, self.time_ms)
+                && (needs_word_of(&step.change, roster, &it.author)
+                    || heirs.iter().any(|heir| heir.key == it.author))
         });
         let by_author = BTreeMap::from_iter(needed.map(|it| (it.statement.author, *it)));
         Some(Enactment {
@@ -144,7 +147,7 @@ impl Review<'_> {
     pub(super) fn has_expired(&self, index: u8, at_ms: u64) -> bool {
         self.log.list().is_some_and(|Signed { statement: list, .. }| {
             list.steps.get(usize::from(index)).is_some_and(|it| list.expiry_ms(it) <= at_ms)
-        })
+        }) || self.gives_way_to_a_closing_ms(index).is_some_and(|it| it <= at_ms)
     }
 
     fn last_record_ms(&self) -> u64 {
@@ -244,7 +247,7 @@ impl Review<'_> {
         }
         let waits_for_gauges = self.waits_for_gauges((step, index), next);
         if waits_for_gauges {
-            self.judge_gauges(step, next)?;
+            self.judge_gauges((step, index), next)?;
         }
         let has_come = roster.from_epoch <= roster.schedule.epoch_at(self.time_ms);
         wait_unless(has_come, || Wait::Date(roster.from_epoch))?;

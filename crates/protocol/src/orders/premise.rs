@@ -26,6 +26,22 @@ impl Premise {
         Some(Self { datum: previous.annex.datum.clone(), silenced })
     }
 
+    /// `None` unless the change is a swap whose newcomer gets its table only with a `later` datum.
+    pub(super) fn of_a_swap(change: &Change, next: &Roster, later: &[Change]) -> Option<Self> {
+        let newcomer = change.swap()?.1.key;
+        let mut datums =
+            later.iter().filter_map(Change::calibration).filter(|it| it.datum.is_some());
+        let gets_one = datums.any(|it| it.tables.get(&newcomer).is_some_and(Option::is_some));
+        (next.annex.awaits_table(&newcomer) && gets_one)
+            .then(|| Self { datum: next.annex.datum.clone(), silenced: [newcomer].into() })
+    }
+
+    /// Whether this newcomer may be seated without a table.
+    pub(super) fn lets_wait(&self, newcomer: &NodeKey, previous: &Roster) -> bool {
+        self.silenced.contains(newcomer)
+            && Datum::are_same(self.datum.as_ref(), previous.annex.datum.as_ref())
+    }
+
     /// Whether this calibration's tables are right for a reach that has this datum before it.
     pub fn fits(&self, calibration: &Calibration, datum: Option<&Datum>) -> bool {
         Datum::are_same(self.datum.as_ref(), datum)

@@ -35,7 +35,8 @@ pub struct Conditions {
     /// unfinished steps of the last, and each keeps the expiry that it was ordered with (O2).
     #[serde(default)]
     pub expires_ms: Option<u64>,
-    /// For a calibration: what it was planned for. One that was signed up to data format 10 has none.
+    /// For a calibration, or a swap whose table comes with a later datum: what it was planned for.
+    /// A calibration that was signed up to data format 10 has none.
     #[serde(default)]
     pub premise: Option<Premise>,
 }
@@ -115,11 +116,13 @@ impl Step {
     pub fn sequence(roster: &Roster, changes: impl IntoIterator<Item = Change>) -> Vec<Self> {
         let (mut steps, mut witnesses) = (Vec::<Self>::new(), roster.witnesses.len());
         let mut roster = roster.clone();
-        for change in changes {
-            let mut step = Self::from(change);
+        let changes = Vec::from_iter(changes);
+        for (at, change) in changes.iter().enumerate() {
+            let mut step = Self::from(change.clone());
             // A list with a step that does not apply is refused before it is signed.
             if let Ok(next) = step.change.apply(&roster, roster.from_epoch.saturating_add(1)) {
-                step.conditions.premise = Premise::of(&step.change, &roster, &next);
+                step.conditions.premise = Premise::of(change, &roster, &next)
+                    .or_else(|| Premise::of_a_swap(change, &next, &changes[at + 1..]));
                 roster = next;
             }
             let earlier = steps.iter().zip(0..=u8::MAX);
@@ -167,7 +170,11 @@ impl Step {
                 return Err(BadRoster::VacantKey(newcomer.name.clone()));
             }
         }
-        if let Some(it) = self.change.new_stations().find(|it| next.annex.awaits_table(&it.key)) {
+        let may_wait = |key: &NodeKey| {
+            self.conditions.premise.as_ref().is_some_and(|it| it.lets_wait(key, previous))
+        };
+        let mut silent = self.change.new_stations().filter(|it| next.annex.awaits_table(&it.key));
+        if let Some(it) = silent.find(|it| !may_wait(&it.key)) {
             return Err(BadRoster::NoTable(it.name.clone()));
         }
         let (left, remain) = (next.witnesses.len(), usize::from(self.conditions.remain));

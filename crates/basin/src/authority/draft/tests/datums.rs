@@ -121,3 +121,19 @@ fn a_datum_comes_before_the_swaps_of_absent_stations_that_get_no_table() {
         }
     }
 }
+
+#[test]
+fn a_dead_gauge_that_a_datum_would_wait_for_is_swapped_before_it() {
+    for register in [register(), calibrated()] {
+        let together = [vec![swap("s1", "s6")], survey("ODN", [2, 3, 6], 900)].concat();
+        let waiting = plan_in(&register, &idle(), &survey("ODN", 1..=3, 900)).unwrap().list;
+        let behind = [vec![swap("s1", "s6")], survey("ODN", [6], 900)].concat();
+        let has_waited = Standing { absent: lacking(&[1]).absent, ..listed(waiting) };
+        for (standing, rows) in [(lacking(&[1]), together), (has_waited, behind)] {
+            let list = plan_in(&register, &standing, &rows).unwrap().list;
+            let [first, datum] = &list.steps[..] else { panic!("{:?}", list.steps) };
+            assert!(first.change.swap().is_some() && datum.conditions.after == [0].into());
+            assert_eq!(list.preview(register.rosters()).unwrap().annex.tables.len(), 3);
+        }
+    }
+}
