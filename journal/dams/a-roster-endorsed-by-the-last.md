@@ -76,4 +76,6 @@ The last also lacked 10 of 20 crests until the record was mended, and then none.
 ## What is left
 
 A swap leaves no bracket if its leaver is dead, and only 14 other stations of the old roster are left at its date. The old roster would have had none either, but the newcomer's report now goes unused.
+A dam cannot safely do better. It hears 14 stations and three witnesses of its voucher name a fifteenth station, and it hears the same if those 17 lie and have invented that station.
+The authority's signature on the swap would show that the station is not invented, but not that the swap was enacted. If it was not, the liars and a lying newcomer are 15.
 The Python client does not read endorsements.

@@ -24,6 +24,19 @@ By the same reasoning, a former key of the authority would go on opening every k
 
 The only trigger that saves the key is the one that `retire` exists to do without. One liar that never confirms would keep the old parts for ever, which weakens the promise that shares of two sharings are useless together. So the design was dropped.
 
+## No count of confirmations cures it
+
+The next idea was to erase only once so many have confirmed that 16 honest holders must remain. Fourteen of the confirmations may be lies, so that takes all 30, which is the rule without `retire`. These two runs look alike to every witness and to the operator:
+
+| | Station 30 | Stations 1 to 14 | After the erasure |
+|---|---|---|---|
+| One | Lies, and never confirms | Are honest, and confirm | 29 honest shares are left. Without the erasure, no second swap could ever be made |
+| Two | Is honest and switched off. A lying dealer has dealt it a bad piece | Lie. They confirm and sign, and fall silent afterwards | 15 honest shares are left |
+
+Until the erasure every message is the same, but for what is sealed: station 30's piece, and the liars' parts. So a rule that erases in the first run erases in the second. The model checks this for every set of confirmations.
+
+In the second run the witnesses do hold parts of the liars' new shares, and a rebuild of their seats would use them. But a liar can leave false parts, which nobody without its identity or the authority's key can check.
+
 ## Where to go on
 
 The cause is that nobody but its recipient can tell whether a piece is good, so an absent honest station may have been cheated. Publicly verifiable dealings would end that, if the absent station still has its decryption key.

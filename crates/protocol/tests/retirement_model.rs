@@ -58,8 +58,8 @@ impl World {
     }
 }
 
-/// Whether the key can be lost, and whether it can be stolen.
-fn outcomes(trigger: Trigger) -> (bool, bool) {
+/// Those in which enough have confirmed for a retirement, but not all.
+fn worlds() -> Vec<World> {
     let within = |set: Stations| (0..=ALL).filter(move |it| it & !set == 0);
     let gangs = || within(ALL).filter(|it| it.count_ones() < THRESHOLD);
     let mut worlds = Vec::new();
@@ -70,6 +70,12 @@ fn outcomes(trigger: Trigger) -> (bool, bool) {
         }
     }
     worlds.retain(|it| it.confirmed().count_ones() >= THRESHOLD && it.confirmed() != ALL);
+    worlds
+}
+
+/// Whether the key can be lost, and whether it can be stolen.
+fn outcomes(trigger: Trigger) -> (bool, bool) {
+    let worlds = worlds();
     (
         worlds.iter().any(|it| it.can_lose_the_key(trigger)),
         worlds.iter().any(|it| it.gives_the_key(trigger)),
@@ -89,4 +95,15 @@ fn to_wait_for_a_signature_saves_no_key() {
 #[test]
 fn to_wait_for_every_confirmation_saves_the_key_but_lets_the_liars_of_two_sharings_add_up() {
     assert_eq!(outcomes(Trigger::OnceAllHaveConfirmed), (false, true));
+}
+
+/// So no rule that goes by the confirmations both retires and saves the key.
+#[test]
+fn whoever_has_confirmed_a_safe_retirement_looks_like_one_that_loses_the_key() {
+    let confirmed = |is_lost: bool| {
+        let worlds =
+            worlds().into_iter().filter(|it| it.can_lose_the_key(Trigger::AtOnce) == is_lost);
+        std::collections::BTreeSet::from_iter(worlds.map(World::confirmed))
+    };
+    assert!(!confirmed(false).is_empty() && confirmed(false).is_subset(&confirmed(true)));
 }
