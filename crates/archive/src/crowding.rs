@@ -33,7 +33,7 @@ impl Archive {
     /// As [`Archive::save_reports`]. On a crowded disk only a new voucher is written before the reach's turn.
     pub fn save_reports_in_turn(&self) -> Result<(), StoreError> {
         let Some(turn) = self.open_turn() else {
-            return self.voucher().map_or(Ok(()), |voucher| self.keep_voucher(voucher));
+            return self.keep_published_vouchers();
         };
         // No reading waits for a sync of its reports at a crowded relay, so that is done here.
         let must_sync = self.is_crowded() && !self.has_spare_reports();

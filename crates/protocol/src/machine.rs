@@ -248,6 +248,8 @@ pub enum Publication {
     Key { key: GroupKey, first_epoch: Epoch, proof: Bytes },
     /// Each replaces the last. It proves itself by the group key.
     Voucher(Arc<SignedVoucher>),
+    /// Of a roster before that one. It is only kept beside the reports (S6).
+    EarlierVoucher(Arc<SignedVoucher>),
     /// Each replaces the last. It proves itself by the newest voucher (S8).
     Endorsement(Arc<Endorsement>),
     /// These epochs are closed as undecided, but for those that have an outcome (C3).

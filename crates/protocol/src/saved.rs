@@ -18,7 +18,7 @@ use crate::machine::{Label, Saved};
 use crate::restart::mark::is_mark;
 use crate::roster::Amendment;
 use crate::signing::Memory;
-use crate::statement::decode;
+use crate::statement::{Digest, decode};
 use crate::station::Entry;
 use crate::time::{Jump, Reservation};
 use crate::verdict::Verdict;
@@ -62,6 +62,7 @@ pub const KINDS: &[(&str, Decodes)] = &[
     ("secret-share-", Vault::is_share),
     ("stations-time", is::<(u64, u64)>),
     ("undecided-", is::<Settled<Verdict>>),
+    ("unvouched", is::<Vec<Digest>>),
     ("voucher", is::<VoucherSignature>),
 ];
 

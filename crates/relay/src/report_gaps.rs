@@ -8,6 +8,7 @@ use std::time::Duration;
 use basin_api::client::ClientError;
 use basin_api::wire::{EDITION_HEADER, MAX_REPORT_EPOCHS_PER_ANSWER, RELAYS_HEADER};
 use basin_archive::{Finding, RECENT_REPORT_EPOCHS, ReportFiles, SPARE_REPORT_EPOCHS};
+use basin_protocol::voucher::seats_a_station;
 use basin_reading::{Bracket, Epoch, Roster};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
@@ -163,6 +164,10 @@ pub async fn fill(reach: &Arc<Reach>, source: &str, ages: Range<u64>, turns: Opt
                     fill_until_it_fails(reach, source, epochs, &doubted, turns).await;
                 }
                 put_off.retain(|_, it| !it.is_empty());
+                let passed = open.saturating_sub(ages.end.min(SPARE_REPORT_EPOCHS))..end;
+                if let Err(why) = fetch_late_vouchers(reach, source, passed, turns).await {
+                    rest(reach, source, &why).await;
+                }
                 sleep(period.saturating_mul(RECENT_REPORT_EPOCHS as u32 / 4)).await;
             }
             // One file must not hold up the later ones.
@@ -179,6 +184,30 @@ pub async fn fill(reach: &Arc<Reach>, source: &str, ages: Range<u64>, turns: Opt
             Err(why) => rest(reach, source, &why).await,
         }
     }
+}
+
+/// The rosters of a rebuild get their vouchers only after a later one has (S6), when their epochs have been passed.
+async fn fetch_late_vouchers(
+    reach: &Arc<Reach>,
+    source: &str,
+    epochs: Range<Epoch>,
+    turns: Option<&Semaphore>,
+) -> Result<(), Untaken> {
+    let vouched_from = reach.archive.voucher().map_or(0, |it| it.voucher.from_epoch);
+    let rosters = reach.known_rosters();
+    for pair in rosters.since(rosters.at(epochs.start).generation).windows(2) {
+        let (roster, next) = (pair[0].clone(), pair[1].from_epoch);
+        let own = roster.from_epoch.max(epochs.start)..next.min(epochs.end);
+        if own.is_empty() || vouched_from < next || !seats_a_station(&roster) {
+            continue;
+        }
+        let archive = reach.archive.clone();
+        let held = reach.disk.aside(move || archive.voucher_at(roster.from_epoch)).await?;
+        if held.is_none_or(|it| it.voucher.roster != pair[0].scope.0) {
+            reach.disk.in_turn(turns, fill_first_gaps(reach, source, own, 0..0)).await?;
+        }
+    }
+    Ok(())
 }
 
 /// The first of these epochs that the source may have a file for, or else their end.

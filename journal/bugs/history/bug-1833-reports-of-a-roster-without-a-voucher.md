@@ -1,4 +1,4 @@
-# Bug 1833: the reports of a roster that never got a voucher have no proof (open)
+# Bug 1833: the reports of a roster that never got a voucher have no proof
 
 **Found by** a reading of the code against the promises.
 
@@ -6,6 +6,13 @@
 
 **Cause.** An answer's only proof of its authors is a voucher that is dated at or before the epoch.
 
-**Why it stays.** A later voucher alone would be unsound: it names the stations of another time, and those may be other liars. The sound proof is the chain of rosters from that voucher back. Every client that checks reports would have to read it, so it was not built.
+**Not built.** A later voucher alone would be unsound: it names the stations of another time, and those may be other liars. The chain of rosters from that voucher back is sound, but every client that checks reports would have to read it.
 
-**Test.** `known_issue_the_reports_of_a_roster_that_never_got_a_voucher…` in `crates/relay/tests/relay/reports.rs`.
+**Fix.** The stations sign the missing vouchers once they can sign again, so no client changes. A witness saves which rosters its new voucher has passed over, and a relay asks again for their epochs.
+A late voucher gives nobody more than a timely one would have: its roster was in force, and a dam takes no voucher that is older than its own. Stations sign only for former rosters that seated a station.
+
+**Cost.** One signing for each such roster, and one more kind of saved value. A witness that was away for two swaps has the first one's voucher signed a second time.
+
+**Left.** Rosters that were passed over before this release stay without a voucher.
+
+**Tests.** `s6_every_roster_of_a_rebuild_gets_its_voucher_though_the_witnesses_restart`, and `the_reports_of_a_roster_are_proved_by_a_voucher_that_is_signed_after_a_later_one`.

@@ -1,6 +1,8 @@
 //! A reach outlives its stations, identities and all (K9).
 
+use std::cell::Cell;
 use std::ops::Range;
+use std::rc::Rc;
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::Plan;
@@ -8,6 +10,10 @@ use basin_protocol::Identity;
 use basin_protocol::log::{self, Post};
 use basin_protocol::orders::Wait;
 use basin_protocol::roster::{Calibration, Gauge, Table};
+use basin_protocol::signing::Topic;
+use basin_protocol::voucher::{self, VoucherSignature, voucher_of};
+use basin_protocol::wire::{Message, ToWitness};
+use basin_reading::SignedVoucher;
 
 use super::*;
 
@@ -250,5 +256,40 @@ fn k9_a_new_authority_gets_a_new_sharing_and_until_then_needs_the_former_key() {
         let former = (!has_reshared).then_some(&former);
         let steps = (0..6).map(|id| rebuild_with(&mut world, id, former)).collect();
         assert_is_rebuilt(&mut world, steps);
+    }
+}
+
+#[test]
+fn s6_every_roster_of_a_rebuild_gets_its_voucher_though_the_witnesses_restart() {
+    let mut world = flood(6, 5, 0..4);
+    let charter = world.roster().scope;
+    let vouchers = world.tap(move |_, message| match message {
+        Message::Voucher(voucher::Message::Signed(it)) if it.roster != charter => Some(it),
+        _ => None,
+    });
+    let steps = rebuild(&mut world, 0..4);
+    hand_in(&mut world, steps);
+    assert!(world.run_until(3 * MINUTE_MS, |_| !vouchers.borrow().is_empty()));
+    let first = vouchers.borrow()[0].roster;
+    assert!(world.rosters.since(2).iter().any(|it| it.scope == first), "no roster was passed over");
+    let is_stalled = Rc::new(Cell::new(true));
+    let stall = is_stalled.clone();
+    world.lose(move |_, message| match message {
+        Message::ToWitness(ToWitness::Signing(it)) => {
+            stall.get() && matches!(it.topic, Topic::Voucher(_))
+        }
+        _ => false,
+    });
+    world.run_epochs(1);
+    (6..11).for_each(|id| world.restart(id));
+    is_stalled.set(false);
+    see_through(&mut world, 3 * MINUTE_MS);
+    world.run_epochs(4);
+    for roster in world.rosters.since(1) {
+        let is_its = |it: &VoucherSignature| {
+            let signed = SignedVoucher { voucher: voucher_of(roster), signature: it.signature };
+            signed.verify(&world.key().unwrap()).is_ok()
+        };
+        assert!(vouchers.borrow().iter().any(is_its), "roster {} has none", roster.generation);
     }
 }

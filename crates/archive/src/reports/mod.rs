@@ -34,6 +34,8 @@ pub(crate) struct Reports {
     spare_seats: OnceLock<usize>,
     known_scale: scale::KnownScale,
     late: late::LateLog,
+    /// Until they are kept in their files.
+    earlier_vouchers: Mutex<Vec<Arc<SignedVoucher>>>,
     handover: Mutex<Option<handover::Handover>>,
     /// At a witness: the relays that have signed for this reach.
     keepers: Mutex<BTreeSet<String>>,
@@ -158,7 +160,7 @@ impl Archive {
                 entry.saved = reports.len();
             }
         }
-        self.voucher().map_or(Ok(()), |voucher| self.keep_voucher(voucher))
+        self.keep_published_vouchers()
     }
 
     /// Saves the reports so that they outlast a power cut too.
@@ -213,6 +215,18 @@ impl Archive {
     pub fn recent_report_counts(&self) -> BTreeMap<Epoch, usize> {
         let recent = lock(&self.held_reports().recent);
         recent.iter().map(|(epoch, it)| (*epoch, it.reports.len())).collect()
+    }
+
+    /// A verified voucher of a former roster. A witness writes it with its next reports.
+    pub fn publish_earlier_voucher(&self, signed: Arc<SignedVoucher>) {
+        lock(&self.held_reports().earlier_vouchers).push(signed);
+    }
+
+    pub(crate) fn keep_published_vouchers(&self) -> Result<(), StoreError> {
+        let earlier = lock(&self.held_reports().earlier_vouchers).clone();
+        self.voucher().iter().chain(&earlier).try_for_each(|it| self.keep_voucher(it.clone()))?;
+        lock(&self.held_reports().earlier_vouchers).retain(|it| !earlier.contains(it));
+        Ok(())
     }
 
     /// Keeps a verified voucher beside the reports, for good.

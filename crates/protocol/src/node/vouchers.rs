@@ -38,8 +38,9 @@ impl Node {
         offered: VoucherSignature,
     ) -> Result<(), Offence> {
         let Some(key) = self.known.log.key() else { return Ok(()) };
-        let kept = self.known.voucher.take(offered, &self.known.rosters, &key)?;
-        if !kept.is_empty() && self.witness.is_some() {
+        let is_witness = self.witness.is_some();
+        let kept = self.known.voucher.take(offered, &self.known.rosters, &key, is_witness)?;
+        if !kept.is_empty() && is_witness {
             turn.send(self.peers_but(from), &Message::Voucher(voucher::Message::Signed(offered)));
         }
         turn.actions.extend(kept);

@@ -64,7 +64,7 @@ impl Subject {
         Self { topic: Topic::Page(page.first_epoch), text: page.message().into_bytes() }
     }
 
-    /// The voucher must be made from the node's own roster in force (S6).
+    /// The voucher must be made from one of the node's own rosters (S6).
     pub fn voucher(voucher: &Voucher) -> Self {
         Self { topic: Topic::Voucher(Digest(voucher.roster)), text: voucher.message().into_bytes() }
     }

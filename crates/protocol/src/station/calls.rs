@@ -160,7 +160,9 @@ impl Station {
                 }
                 Topic::Page(epoch) => view.ledger.page(epoch).is_none(),
                 Topic::Challenge(_, epoch) => is_recent(epoch),
-                Topic::Voucher(roster) => view.known.rosters.at(view.epoch()).scope == roster,
+                Topic::Voucher(roster) => {
+                    crate::voucher::subject(&view.known.rosters, view.now.unix_ms, roster).is_some()
+                }
             };
             is_open && view.known.peers.contains_key(coordinator)
         });

@@ -72,8 +72,9 @@ impl Station {
                 challenge::own(&view.known.rosters, view.epoch(), (nonce, epoch))
                     .map(|own| Subject::challenge(view.known.rosters.charter().reach, &own))
             }
-            Topic::Voucher(_) => Some(voucher::subject(&view.known.rosters, view.now.unix_ms))
-                .filter(|own| own.topic() == topic),
+            Topic::Voucher(roster) => {
+                voucher::subject(&view.known.rosters, view.now.unix_ms, roster)
+            }
         };
         subject.map_or(Consent::Refused(None), Consent::Given)
     }

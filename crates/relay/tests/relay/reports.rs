@@ -9,7 +9,7 @@ use basin_protocol::roster::Change;
 use basin_reading::{Epoch, Member, Report, Schedule, SignedReport};
 use basin_relay::ReportRetention;
 
-use crate::kept_reports::place;
+use crate::kept_reports::{place, spare};
 use crate::rig::{Group, Node, PATIENCE, Rig, RunningRelay, babbler, client, eventually, identity};
 
 pub fn reports(
@@ -324,10 +324,10 @@ async fn a_question_for_newcomers_reports_waits_for_their_voucher() {
 
 /// Its heir has left again by the next voucher, and the last one names too few of the reports' authors.
 #[tokio::test]
-#[should_panic(expected = "they have no proof")]
-async fn known_issue_the_reports_of_a_roster_that_never_got_a_voucher_are_proved_by_a_later_one() {
-    let mut rig = Rig::of(Group::unhurried(), 9, 5);
-    let epoch = rig.group.now() - 2;
+async fn the_reports_of_a_roster_are_proved_by_a_voucher_that_is_signed_after_a_later_one() {
+    let mut rig = Rig::of(Group::on(Schedule { period_ms: 250, phase_ms: 0 }), 60, 5);
+    // The relay asks for an epoch of this age only once.
+    let epoch = rig.first_epoch + 2;
     for (from_epoch, number) in [(epoch, 77), (epoch + 1, 78)] {
         let leaver = rig.rosters.newest().stations[0].clone();
         let (name, key) = (format!("n{number}"), identity(number).key());
@@ -337,7 +337,7 @@ async fn known_issue_the_reports_of_a_roster_that_never_got_a_voucher_are_proved
     rig.start(0..5);
     let witness = &rig.witnesses[0];
     let all = [2..=15, 77..=77].map(|stations| reports(&rig, epoch, stations, 1000)).concat();
-    witness.archive.publish_reports(epoch, &all);
+    spare(&rig, epoch, &all);
     witness.record(&[rig.group.reading_of(epoch, 1000)]);
     let relay = rig.relay();
     until_holding(&relay, epoch, 15).await;
@@ -347,7 +347,13 @@ async fn known_issue_the_reports_of_a_roster_that_never_got_a_voucher_are_proved
     let raw = format!("/v1/reaches/r07/reports?from={epoch}&to={epoch}&raw=yes");
     let held: Vec<ReportsJson> = client().get_json(&relay.http, &raw).await.unwrap();
     assert_eq!(held[0].reports.len(), 15);
-    assert!(served(&relay, epoch).await.is_some(), "they have no proof");
+    assert!(served(&relay, epoch).await.is_none(), "nothing proves the heir's report");
+
+    witness.archive.publish_earlier_voucher(rig.group.vouch_for(rig.rosters.at(epoch)));
+    witness.archive.save_spare_reports().unwrap();
+    eventually("they are proved", async || served(&relay, epoch).await.is_some()).await;
+    let json = served(&relay, epoch).await.unwrap();
+    assert_eq!((json.reports.len(), json.outcome.bound_mm), (15, Some(0)));
 }
 
 #[tokio::test]
