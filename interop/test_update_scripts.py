@@ -163,7 +163,7 @@ def test_a_station_goes_back_from_a_release_that_converts_its_data(machine):
     machine.publish("*")
     assert machine.update().endswith("installed 1\n")
     assert [it.name for it in data.iterdir()] == ["format-2"]
-    assert not (machine.root / "var/cache/basin-update/trial-data").exists()
+    assert not (machine.root / "var/cache/basin-update/private/trial-data").exists()
 
 
 def test_a_station_whose_stop_ended_badly_stays_stopped(machine):

@@ -97,13 +97,15 @@ class Site:
 
 def convert_on_a_copy(site: Site, version: str) -> None:
     """The mark of an earlier format stands for data that the release would convert."""
-    data, copy = f"/var/lib/basin/nodes/{STATION}/data", "/var/cache/basin-update/trial-data"
+    data = f"/var/lib/basin/nodes/{STATION}/data"
+    copy = "/var/cache/basin-update/private/trial-data"
     own = (site.shell(f"cd {data}; ls -d format-*") or "").strip()
     assert site.shell(f"cd {data}; mv {own} format-10") is not None
     site.publish("10")
     site.begin_trial()
     wait_for("the conversion", lambda: site.shell(f"ls {copy}/{own}"))
     assert site.shell(f"ls {data}/format-10")
+    assert site.shell(f"setpriv --reuid=basin-station ls {copy}") is None
     assert site.update()
     assert site.installed() == "10"
     site.wait_until_well()

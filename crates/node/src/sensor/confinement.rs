@@ -76,12 +76,13 @@ impl Confinement {
         let leading = BTreeSet::from_iter(secrets.iter().flat_map(|it| it.ancestors().skip(1)));
         let own_stem = secrets[0].with_extension("");
         let own_prefix = format!("{}.", own_stem.display());
+        let nodes = secrets[0].ancestors().nth(2);
         let is_secret = |path: &Path| {
             secrets.iter().any(|it| path.starts_with(it))
                 || path.to_string_lossy().starts_with(&own_prefix)
                 // One user may run several nodes, or a whole basin.
                 || path.ends_with("authority.key")
-                || path.join("identity.key").exists()
+                || (path.parent() == nodes && path.join("identity.key").exists())
         };
         let entries = leading.iter().flat_map(fs::read_dir).flatten().flatten().map(|it| it.path());
         // Its own directory may be in one that cannot be listed.
