@@ -1,0 +1,11 @@
+# Bug 2087: an edit and a new datum together hide a missed crest from the duty officer (open)
+
+**Found by** an independent test of the fix of bug 1924.
+
+**How it shows.** A relay is down during a crest above a `notify_only` stage. The datum changes, and `hysteresis_mm` is edited. After its start the relay posts the public alerts, and nothing of that stage. After either change alone it posts the stage too. The old datum's stages are still in the file.
+
+**Cause.** The edit moves `ladder_from_ms` past the crest, so only `Ledger::former` can judge it. `Teller::new` drops that at a change of datum, and `on_another_datum` sets `former_place` aside.
+
+**A fix to try.** Keep the former ladder with its datum, and use it for the readings on that datum.
+
+**Test.** `test_known_issue_a_missed_duty_crest_is_told_after_an_edit_and_a_new_datum`.
