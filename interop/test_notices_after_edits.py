@@ -171,3 +171,27 @@ def test_a_stage_that_is_raised_a_little_only_repeats_the_warning(valley, told):
 @pytest.mark.xfail(strict=True, raises=PastAlertError, reason="the past now has several floods")
 def test_known_issue_a_raised_stage_gives_no_all_clear_for_the_past(valley, told):
     raise_the_stage_under_a_warning(valley, told, 5000)
+
+
+def mend_a_typo_before_a_flood(valley, told, typed_mm: int) -> None:
+    """The river's ordinary level is 1,000 mm."""
+    valley.set_stages(DUTY)
+    valley.up()
+    valley.set_stages({"Major*": typed_mm})
+    valley.reload()
+    valley.set_stages(DUTY)
+    valley.reload()
+    valley.basin.kill("relay1")
+    after_a_start(valley, told, DUTY)
+    valley.river_goes_to(6500)
+    valley.let_pass(6)
+    demand("Major", told())
+
+
+def test_a_flood_is_told_after_a_stage_was_once_too_high(valley, told):
+    mend_a_typo_before_a_flood(valley, told, 60_000)
+
+
+@pytest.mark.xfail(strict=True, raises=UntoldError, reason="the river never leaves the low stage")
+def test_known_issue_a_flood_is_told_after_a_stage_was_once_too_low(valley, told):
+    mend_a_typo_before_a_flood(valley, told, 600)

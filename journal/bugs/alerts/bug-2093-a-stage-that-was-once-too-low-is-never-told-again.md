@@ -1,0 +1,11 @@
+# Bug 2093: a duty stage that was once set too low is never told again (open)
+
+**Found by** an independent test of the notices.
+
+**How it shows.** The river stands at its ordinary 1,000 mm. A `notify_only` stage is set to 600 mm, by a typing error or for a trial, and is told. It is put back to 6,000 mm. A later flood of 6,500 mm causes no notice of that stage, and neither does its end. A restart changes nothing, and nothing warns the operator. That lasts until the river falls below 500 mm, which it may never do. It breaks P131.
+
+**Cause.** `Teller::observe` holds a stage that was set higher for as long as the river is at `Turn::said`'s old level, with no time limit. The real crossing then changes no stage.
+
+**A fix to try.** Tell of a stage again when the river reaches its present level, if `Turn::said` has a lower one, and let the hold expire as a public warning does. That also cures [bug 2083](bug-2083-a-name-that-moves-up-hides-the-top-stage.md).
+
+**Test.** `test_known_issue_a_flood_is_told_after_a_stage_was_once_too_low`.
