@@ -7,6 +7,7 @@ from support.system import wait_for
 from test_changes_while_down import UntoldError
 from test_edits_during_a_flood import PastAlertError
 from test_notices import agency_of
+from test_notices_across_datums import FalseNoticeError
 
 PUBLIC = {"Watch": 3000, "Flood": 4000, "Major": 6000}
 DUTY = {"Watch": 3000, "Flood": 4000, "Major*": 6000}
@@ -195,3 +196,24 @@ def test_a_flood_is_told_after_a_stage_was_once_too_high(valley, told):
 @pytest.mark.xfail(strict=True, raises=UntoldError, reason="the river never leaves the low stage")
 def test_known_issue_a_flood_is_told_after_a_stage_was_once_too_low(valley, told):
     mend_a_typo_before_a_flood(valley, told, 600)
+
+
+def go_live_after_an_exercise(valley, told, exercised: str) -> None:
+    """The river stays at 1,000 mm."""
+    valley.set_stages({f"{exercised}*": 600}, status="Exercise")
+    valley.up()
+    wait_for("the exercise", lambda: exercised in told())
+    valley.set_stages(DUTY)
+    valley.reload()
+    valley.let_pass(4)
+    if "Major" in (stages := told()):
+        raise FalseNoticeError(stages)
+
+
+def test_an_exercise_with_a_stage_of_its_own_causes_no_real_notice(valley, told):
+    go_live_after_an_exercise(valley, told, "Trial")
+
+
+@pytest.mark.xfail(strict=True, raises=FalseNoticeError, reason="the exercise's level holds it")
+def test_known_issue_an_exercise_with_a_lowered_stage_causes_no_real_notice(valley, told):
+    go_live_after_an_exercise(valley, told, "Major")
