@@ -9,6 +9,6 @@ Without the swaps the datum waits. Without the datum the swap waits. In both cas
 
 **Fix.** The counting of swaps is undone, so the datum waits and the reach signs on the old one. A first form left out only a swap whose silent leaver came after another unguarded one. It passed the tests, but a counted swap can also lapse, be cancelled or be passed by a later one. A dark reach is worse than an order that waits.
 
-**Cost.** Bug 1463 is open again.
+**Cost.** Bug 1463 was open again, until the plan put such swaps first.
 
 **Test.** `test_a_datum_counts_no_swap_that_must_wait_for_an_erasure` in `interop/test_datums_after_a_fix.py`. `o11_a_datum_counts_no_swap_that_would_wait_for_a_dead_leavers_erasure`.
