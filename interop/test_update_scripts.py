@@ -223,3 +223,18 @@ def test_publish_offers_a_release_to_no_more_new_stations_than_the_margin(machin
         publish = f"{SCRIPTS}/publish --fleet fleet.json site releases '{patterns}' 1.deb"
         said = machine.attempt(publish)
         assert ("is offered to" if is_offered else "its margin is 4") in said, (patterns, said)
+
+
+class LeftOut(Exception):
+    """The release to which the station has gone back cannot talk to its reach."""
+
+
+@pytest.mark.xfail(strict=True, raises=LeftOut, reason="the trial runs the old format's program")
+def test_known_issue_a_station_that_missed_a_change_of_wire_format_updates_itself(machine):
+    machine.write("usr/bin/basin", f"#!/bin/sh\n{PROGRAM.replace('(wire)', '(earlier wire)')}\n")
+    machine.publish("*")
+    # The new program hands over to the installed one, which the witnesses no longer hear.
+    said = machine.update(before="offline", on_trial="offline")
+    if not said.endswith("installed 1\n"):
+        assert said.endswith("went back, since it was offline\n")
+        raise LeftOut

@@ -95,3 +95,4 @@ These entries record the trials of those decisions.
 |---|---|
 | [promise-checks](promise-checks.md) | Runs of the promise check |
 | [the-last-round](the-last-round.md) | The last round: what was checked, and what was not |
+| [the-runbooks-under-systemd](the-runbooks-under-systemd.md) | The runbooks and the upgrade from 0.3.0, followed with the packages |

@@ -81,3 +81,8 @@
 | [1972](bug-1972-stuck-reaches-turns-took-seats.md) | The turns of stuck reaches took seats from reaches that sign | See the entry |
 | [1973](bug-1973-reaches-without-a-thread-were-not-parked.md) | Reaches without a thread were not parked | See the entry |
 | [1984](bug-1984-a-restores-doubt-outlasts-the-catching-up.md) | A restore that fails before its first reading leaves its doubt on a sound witness | See the entry |
+| [2100](bug-2100-no-update-after-a-missed-change-of-format.md) | A station that has missed a change of wire format never updates itself | Open |
+| [2101](bug-2101-a-restored-desk-passes-a-backup-without-a-closed-reach.md) | A restored desk passes a backup that lacks a closed reach | Open |
+| [2102](bug-2102-no-new-enrolment-beside-a-closed-reach.md) | A leaked enrolment file cannot be replaced beside a closed reach | Open |
+| [2103](bug-2103-a-cut-restore-hides-a-closed-reach.md) | After a restore that is cut short, a witness hides a closed reach until its next start | Open |
+| [2104](bug-2104-check-passes-a-file-that-the-service-cannot-read.md) | `basin check` passes a file that the service cannot read | Open |
