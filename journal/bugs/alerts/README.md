@@ -69,3 +69,5 @@
 | [1924](bug-1924-a-change-of-datum-tells-of-a-flood-that-was-none.md) | After a change of datum, lowered stages cause notices for the past | See the entry |
 | [1980](bug-1980-a-graver-stage-is-taken-for-told.md) | A new, graver stage is never told if it takes a lowered stage's level | See the entry |
 | [1981](bug-1981-an-added-stage-warns-of-a-past-crest.md) | An added public stage raises an alert for a crest that the relay had watched | See the entry |
+| [2063](bug-2063-an-emptied-relay-tells-of-a-false-flood.md) | An emptied relay tells the duty officer of a stage that was not reached | See the entry |
+| [2066](bug-2066-a-warning-outlasts-a-lost-pin-dir.md) | A warning outlasts its flood after a relay has lost its `pin_dir` | See the entry |

@@ -63,3 +63,4 @@
 | [1830](bug-1830-zeros-passed-for-a-power-cut.md) | Zeros at the end of the log of marks passed for a power cut | See the entry |
 | [1851](bug-1851-an-upgraded-station-takes-lost-rosters-for-none.md) | An upgraded station took lost rosters for none | See the entry |
 | [1971](bug-1971-a-second-stall-left-a-witness-parked.md) | A second stall of the disk left a witness parked for good | See the entry |
+| [2061](bug-2061-stopped-witnesses-lose-a-readings-reports.md) | Witnesses that stop together lose the reports of signed readings | See the entry |

@@ -73,3 +73,4 @@
 | [1925](bug-1925-a-closed-reach-takes-no-leavers-record.md) | The witnesses of a closed reach take no record from a leaver | See the entry |
 | [1941](bug-1941-an-outage-parks-reaches.md) | After a day's outage, witnesses with room parked reaches (partly mended) | See the entry |
 | [1974](bug-1974-a-parked-stations-crest-waited.md) | A parked station's crest waited five minutes | See the entry |
+| [2067](bug-2067-a-relay-asks-its-peer-only-once.md) | A relay does not get reports that its peer regains | See the entry |

@@ -55,3 +55,5 @@
 | [1923](bug-1923-a-stream-misses-a-small-change-of-datum.md) | A Python stream gives a reading on the old datum, though it has an honest source | See the entry |
 | [1940](bug-1940-a-dead-witness-was-dialled-by-every-reach.md) | Every reach dialled a dead witness, and asked all witnesses for each miss | See the entry |
 | [2010](bug-2010-one-failed-copy-lets-a-witness-leave.md) | One failed copy from the leaver let its removal go ahead | See the entry |
+| [2064](bug-2064-the-cache-is-behind-what-it-has-served.md) | The cache says less than it has said, while a relay is away | See the entry |
+| [2065](bug-2065-a-new-witness-denies-a-closed-reachs-epochs.md) | A witness that joins after a closing gives 404 for that reach's readings | See the entry |
