@@ -116,11 +116,12 @@ They concern 32 reaches and more, overload, upgrades, real gauges, browsers, the
 | Fix of bug | Trial on real processes | Verdict |
 |---|---|---|
 | 1825 | A relay lost power just after it had filled a gap, four times | Held: it had the reports, with every witness paused |
+| 1826 | A running relay's directory of reports was exchanged for an empty one | Held: its receipt was void at once, and came back with the reports |
 | 1827 | An emptied relay without `peers`, after the witnesses had lost their reports | Held: 39 of 39 epochs came back from the other relay |
 | 1830 | 77 power cuts of a witness, four of them just as its log of marks changed files. Then zeros in a log | Held: no start took a cut for damage, nor did any in E and J. The zeros were found |
 | 1831 | 9,189 answers in the first second after 12 power cuts | Held, but for what its entry leaves: `/v1/reaches` was empty three times |
 | 1920, 1921, 1925 | A last record after a swap, a closing or both, crossed with restarts and emptied disks. Also after a `vacate`, a rebuild, and three swaps of witnesses | Held in all 12 scenes. Bug 2060 lies beside these fixes |
 | 2010 | The only holder of some reports was down for the first 1.6 s of its removal | Held. Down throughout, it took the reports along, which is known |
-| 1826, 1828, 1856 | None | Read only. Nothing was found |
+| 1828, 1856 | None | Read only. Nothing was found |
 
 The power cuts drop whole writes, and tear none.
