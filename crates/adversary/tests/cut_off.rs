@@ -535,13 +535,15 @@ fn an_old_disk_from_the_time_of_a_fast_clock_makes_no_second_report() {
 /// Without a battery, a clock may also start from when it was last saved, or from 1970.
 #[test]
 fn a_clock_that_starts_before_the_last_report_loses_no_crest() {
-    for slow_ms in [600_000, 1_230_000, 3_600_000, 400 * DAY_MS as i64, i64::MAX] {
+    let restarted = [600_000, 1_230_000, 400 * DAY_MS as i64, i64::MAX].map(|it| (it, true));
+    for (slow_ms, restarts) in restarted.into_iter().chain([(3_600_000, false)]) {
         let mut world = World::signing(Plan::of(6, 5));
         let (signed, stored) = (watch(&mut world), watch_the_crest(&mut world));
         cut_off(&mut world);
-        world.crash(STATION);
         world.set_clock(STATION, -slow_ms.min(world.now_ms() as i64 - 60_000));
-        world.start(STATION);
+        if restarts {
+            world.restart(STATION);
+        }
         let crest = flood(&mut world);
         world.set_clock(STATION, 0);
         reconnect(&mut world);
@@ -563,8 +565,11 @@ fn an_old_disk_from_before_the_clock_went_back_makes_no_second_report() {
         world.run_epochs(5 * MINUTE_EPOCHS);
         let old = world.node(STATION).disk.clone();
         world.set_clock(STATION, -WRONG_MS / 2);
+        world.restart(STATION);
         world.run_epochs(3 * MINUTE_EPOCHS);
         world.set_clock(STATION, 0);
+        // Otherwise the boot clock would move those levels to their true dates.
+        world.restart(STATION);
         reconnect(&mut world);
         world.run_epochs(20);
         world.restart_after(STATION, loss, old);
