@@ -43,7 +43,7 @@ Each row adds to the one before.
 | A quarter of the places until the link has emptied | 22%, and 30% in the second half | The parked stations' first knocks came together, and drew a second cut |
 | More patience before a later cut, and quicker probes. Two rivers in flood | 15%. The floods had 66% of their epochs, and all once the links were back | The probes filled the link again, and so did the growth by a quarter a period after its return |
 
-What was kept has the last row's patience, the earlier row's probes, and a growth of 15% a period. **That combination has not been measured.** In no run were more than 10 of the 24 reaches on time within 14 epochs of the links' return.
+What was kept has the last row's patience, the earlier row's probes, and a growth of 15% a period. [A doubling step](a-doubling-step-for-a-link.md) has since replaced that growth. In no run were more than 10 of the 24 reaches on time within 14 epochs of the links' return.
 
 The wrong guess was that a cut to half of the capacity would do, as it does for the CPU. The two rows before that 4% did better only because their second cut went down to two places.
 

@@ -44,5 +44,6 @@ A build ran beside it, which raised the calm cost by about a tenth, and with it 
 
 - A full disk has run only in its model, where 88 to 90% of it goes to timely epochs. The witness parks after five periods, where the old rule took two, unless commits take over a third of a period (bug 1971).
 - On a shared core the return takes up to five periods in the model, where the old rule took two (bug 1973). The first cut at twice the load keeps 45% of the capacity, where the old rule kept over 56%.
+  Two changes were tried in the model alone, and not kept. Without the bound on wakings, the return takes two or three periods, but that bound guards against idle time that misleads on real shared cores. A shallower cut keeps 54%, and fails the test of a deep overload.
 - Parking 40 reaches took a witness with a tenth of a core over 2 s, in which its served reaches waited.
 - A parked reach has no level or bracket between its turns, and a rise of under 480 mm a day is no flood. A bracket needs the stations' reports, whose checking is a large part of an epoch's cost, so that was not built.

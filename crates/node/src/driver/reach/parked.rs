@@ -13,6 +13,9 @@ use crate::clock;
 use crate::parking::LEAST_LIMIT;
 use crate::pool::Standing;
 
+/// After a start, a reach has so long to hear the other witnesses before it may be parked.
+const GREETING_PERIODS: u32 = 2;
+
 impl Reach {
     /// As each turn starts. Returns whether it has parked just now, and when this is next due.
     pub fn park_or_wake(&mut self) -> Result<(bool, u64)> {
@@ -51,7 +54,11 @@ impl Reach {
         self.seat
             .iter_mut()
             .for_each(|it| it.last_commit = self.commits.last_took().unwrap_or_default());
-        if let Some(seat) = self.seat.as_mut().filter(|_| self.archive.earliest_epoch().is_some()) {
+        // A parked reach greets nobody, so it could not catch up before its turn (C5).
+        let is_greeting = self.links.usage().1 < GREETING_PERIODS * self.period()
+            && !self.archive.status().caught_up;
+        let may_park = self.archive.earliest_epoch().is_some() && !is_greeting;
+        if let Some(seat) = self.seat.as_mut().filter(|_| may_park) {
             seat.report(self.machine.outlook(), is_disk_slow, self.delta, &self.links);
         }
     }

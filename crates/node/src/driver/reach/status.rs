@@ -30,8 +30,29 @@ pub struct Showing {
     /// Found once, since that reads every page.
     is_spent: Option<bool>,
     was_healthy: bool,
+    pause: Pause,
     summary_at: Option<Instant>,
     vitals_at_ms: u64,
+}
+
+/// Whether parking keeps the reach from signing.
+#[derive(Clone, Copy)]
+enum Pause {
+    Never,
+    Lasting,
+    EndedAt(Instant),
+}
+
+impl Pause {
+    /// A reach wakes ahead of its turn, and has no new reading until the turn's first epoch is signed.
+    fn explains_a_gap(&mut self, is_parked: bool, period: Duration, now: Instant) -> bool {
+        *self = match *self {
+            _ if is_parked => Self::Lasting,
+            Self::Lasting => Self::EndedAt(now),
+            pause => pause,
+        };
+        is_parked || matches!(*self, Self::EndedAt(at) if now < at + 2 * period)
+    }
 }
 
 impl Showing {
@@ -40,6 +61,7 @@ impl Showing {
             copies_no_history: setup.backfill_bytes_per_s == 0,
             is_spent: None,
             was_healthy: false,
+            pause: Pause::Never,
             summary_at: Some(Instant::now()),
             vitals_at_ms: health::next_vitals_ms(setup.charter.schedule, setup.now.unix_ms),
         }
@@ -151,10 +173,11 @@ impl Reach {
         if let (Some(end), None) = (told.spent_from, self.showing.is_spent) {
             self.showing.is_spent = self.archive.is_all_decided_by_pages(end);
         }
-        let outlook = self.machine.outlook();
+        let (outlook, period) = (self.machine.outlook(), self.period());
+        let is_parked = self.seat.is_some() && (outlook.is_parked || outlook.is_on_time.is_none());
         basin_archive::Status {
             caught_up: told.caught_up,
-            is_parked: self.seat.is_some() && (outlook.is_parked || outlook.is_on_time.is_none()),
+            is_parked: self.showing.pause.explains_a_gap(is_parked, period, Instant::now()),
             good_until: Some(
                 Instant::now() + self.epochs_between_summaries() * self.period() + SLACK,
             ),
@@ -203,5 +226,20 @@ impl Reach {
             evidence,
             ..summary
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn l2_parking_explains_a_gap_until_two_periods_after_the_waking() {
+        let (mut pause, start, period) = (Pause::Never, Instant::now(), Duration::from_secs(5));
+        let sights = [(0, false), (1, true), (12, false), (13, false), (14, false)];
+        let explains = |(at, is_parked): (u32, bool)| {
+            pause.explains_a_gap(is_parked, period, start + at * period)
+        };
+        assert_eq!(sights.map(explains), [false, true, true, true, false]);
     }
 }

@@ -106,7 +106,7 @@ fn l3_every_reach_is_back_soon_after_a_spell_of_loss_that_has_cut_the_places_dee
     let mut link = Link::default();
     run(&mut link, 18, |_| lossy(2000.0, 0.3, true));
     assert!(link.places().is_some_and(|it| it < 20.0), "{:?}", link.places());
-    let reviews = run(&mut link, 14, narrow(2000.0));
+    let reviews = run(&mut link, 9, narrow(2000.0));
     assert_eq!(reviews.last(), Some(&(REACHES, false)), "{reviews:?}");
 }
 
