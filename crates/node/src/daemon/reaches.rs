@@ -29,9 +29,6 @@ pub type Serve<'a> = &'a dyn Fn(&[Served]);
 
 impl Reaches {
     pub fn open(plan: &Plan, own: Option<NodeKey>, scheduler: &Arc<Scheduler>) -> Result<Self> {
-        if plan.role == Role::Witness {
-            require_room_for(&plan.charters)?;
-        }
         let (copy, scheduler) = (plan.clone(), Arc::clone(scheduler));
         let identity = plan.identity.clone();
         let pinned = move |reach| {
@@ -92,6 +89,6 @@ impl Reaches {
     }
 }
 
-fn require_room_for(charters: &[PathBuf]) -> Result<()> {
+pub fn require_room_for(charters: &[PathBuf]) -> Result<()> {
     Needs::of_a_witness(Charters::count(charters)).check()
 }
