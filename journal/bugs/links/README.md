@@ -30,3 +30,4 @@
 | [1951](bug-1951-no-knocks-after-a-late-epoch.md) | Stations stop knocking after one late epoch, which makes the next one late | See the entry |
 | [2000](bug-2000-a-closed-reach-stays-parked.md) | A reach that closed while it was parked never woke | See the entry |
 | [2031](bug-2031-a-witness-stays-parked-after-a-founding.md) | A witness stays parked for minutes after a spell of loss | See the entry |
+| [2040](bug-2040-a-lossy-link-stays-parked.md) | A link that is lossy but not full keeps idle witnesses parked | Open |
