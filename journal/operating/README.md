@@ -6,6 +6,7 @@
 
 | Entry | About |
 |---|---|
+| [turns-beside-claims](turns-beside-claims.md) | Turns beside claims |
 | [closed-reaches](closed-reaches.md) | Closed reaches |
 
 ## The decisions of 0.3.0

@@ -6,6 +6,8 @@
 
 | Entry | About |
 |---|---|
+| [a-doubling-step-for-a-link](a-doubling-step-for-a-link.md) | A doubling step for a link's places |
+| [runs-of-earlier-builds](runs-of-earlier-builds.md) | Runs of earlier builds |
 | [overload-before-and-after](overload-before-and-after.md) | Overload, before and after |
 | [a-full-link](a-full-link.md) | What a full link needs |
 | [waking-ahead](waking-ahead.md) | Waking ahead of the tick |

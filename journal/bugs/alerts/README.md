@@ -71,3 +71,15 @@
 | [1981](bug-1981-an-added-stage-warns-of-a-past-crest.md) | An added public stage raises an alert for a crest that the relay had watched | See the entry |
 | [2063](bug-2063-an-emptied-relay-tells-of-a-false-flood.md) | An emptied relay tells the duty officer of a stage that was not reached | See the entry |
 | [2066](bug-2066-a-warning-outlasts-a-lost-pin-dir.md) | A warning outlasts its flood after a relay has lost its `pin_dir` | See the entry |
+| [2080](bug-2080-a-mistyped-stage-lifts-the-pages-warning.md) | A mistyped stage lifts the warning on the residents' page (open) | See the entry |
+| [2082](bug-2082-a-lowered-stage-hides-a-missed-crest.md) | A lowered stage hides a major crest that the relay has missed (open) | See the entry |
+| [2083](bug-2083-a-name-that-moves-up-hides-the-top-stage.md) | A new top stage is never told if it takes the old top stage's name (open) | See the entry |
+| [2085](bug-2085-an-edit-after-a-new-datum-warns-of-a-past-flood.md) | After a change of datum, an edit raises an alert for a flood that is over (open) | See the entry |
+| [2086](bug-2086-a-stage-that-becomes-notify-only-hides-a-missed-crest.md) | A missed crest is untold if its stage has become `notify_only` (open) | See the entry |
+| [2087](bug-2087-an-edit-and-a-new-datum-hide-a-missed-crest.md) | An edit and a new datum together hide a missed crest from the duty officer (open) | See the entry |
+| [2089](bug-2089-the-chart-draws-another-datums-stages.md) | The hydrograph draws another datum's stages against the level (open) | See the entry |
+| [2090](bug-2090-a-raised-stage-gives-an-all-clear-for-the-past.md) | A raised lowest stage gives an alert and an all clear for the past (open) | See the entry |
+| [2091](bug-2091-a-new-datum-lifts-the-pages-warning.md) | A change of datum lifts the page's warning while the river is within the hysteresis (open) | See the entry |
+| [2092](bug-2092-the-list-of-alerts-marks-the-wrong-warning.md) | `/alerts.html` says for ever that an expired warning stands (open) | See the entry |
+| [2093](bug-2093-a-stage-that-was-once-too-low-is-never-told-again.md) | A duty stage that was once set too low is never told again (open) | See the entry |
+| [2094](bug-2094-an-exercise-becomes-a-real-notice.md) | The end of an exercise posts a real notice of an extreme flood (open) | See the entry |

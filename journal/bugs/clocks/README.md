@@ -34,3 +34,4 @@
 | [1920](bug-1920-a-jump-of-the-clock-destroys-a-last-record.md) | A clock that jumps ahead destroys a station's last record | See the entry |
 | [1921](bug-1921-a-slow-clock-misdates-a-last-record.md) | A slow clock misdates a station's last record | See the entry |
 | [2060](bug-2060-a-fast-clock-spoils-a-record.md) | A fast clock loses or misdates a cut-off station's record | See the entry |
+| [2180](bug-2180-a-reset-clock-saves-no-record.md) | A station whose clock starts before its last report keeps no record | See the entry |

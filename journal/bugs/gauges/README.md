@@ -66,3 +66,6 @@
 | [1982](bug-1982-one-bad-line-voids-a-loggers-file.md) | One bad line that names a column voids the rest of a logger's file | See the entry |
 | [1983](bug-1983-a-new-header-after-a-copy-of-the-old.md) | A new header after a copy of the old one makes another column the level | See the entry |
 | [1985](bug-1985-a-turn-within-a-gap.md) | `calibrate fit` counts a turn that lies in a gap of the station's record | See the entry |
+| [2081](bug-2081-a-header-after-its-own-torn-copy.md) | A header that follows its own torn copy makes another column the level (open) | See the entry |
+| [2088](bug-2088-a-header-with-neither-name.md) | A new header with neither name makes another column the level (open) | See the entry |
+| [2140](bug-2140-a-command-reads-the-share.md) | A gauge's command could read the key share | See the entry |

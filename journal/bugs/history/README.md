@@ -74,3 +74,7 @@
 | [1941](bug-1941-an-outage-parks-reaches.md) | After a day's outage, witnesses with room parked reaches (partly mended) | See the entry |
 | [1974](bug-1974-a-parked-stations-crest-waited.md) | A parked station's crest waited five minutes | See the entry |
 | [2067](bug-2067-a-relay-asks-its-peer-only-once.md) | A relay does not get reports that its peer regains | See the entry |
+| [2084](bug-2084-the-python-client-does-not-wait-for-the-cache.md) | The Python client's seventh download in a row fails at the shipped cache (open) | See the entry |
+| [2095](bug-2095-verify-refuses-a-dams-messages-of-quality-6.md) | `verify` refuses a dam's own MQTT messages once one has quality 6 (open) | See the entry |
+| [2181](bug-2181-a-leaver-gives-its-record-up-after-a-day.md) | A station that has left gives its record up after a day | See the entry |
+| [2182](bug-2182-an-order-holds-a-python-stream.md) | An order holds a Python stream until the next page | See the entry |

@@ -53,3 +53,5 @@
 | [1700](bug-1700-no-warning-of-a-dropped-seats-raw-heir.md) | No warning said that the heirs of dropped seats would report raw stages | See the entry |
 | [1886](bug-1886-no-warning-of-a-vacant-seats-raw-newcomer.md) | No warning says that a vacant seat's newcomer will report raw stages | See the entry |
 | [1829](bug-1829-a-dropped-seat-did-not-fit.md) | A resize could drop seats that no longer fitted back in | See the entry |
+| [2120](bug-2120-witnesses-that-all-lie-made-up-shares.md) | Witnesses that all lie could make up shares | See the entry |
+| [2121](bug-2121-an-old-reachs-emptied-founder.md) | An emptied founder of an old reach got no share | See the entry |

@@ -31,3 +31,4 @@
 | [2000](bug-2000-a-closed-reach-stays-parked.md) | A reach that closed while it was parked never woke | See the entry |
 | [2031](bug-2031-a-witness-stays-parked-after-a-founding.md) | A witness stays parked for minutes after a spell of loss | See the entry |
 | [2040](bug-2040-a-lossy-link-stays-parked.md) | A link that is lossy but not full keeps idle witnesses parked | Open |
+| [2162](bug-2162-a-station-stayed-on-a-slow-link.md) | A station stayed on a first link that was too slow for its epochs | See the entry |

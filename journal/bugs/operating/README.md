@@ -86,3 +86,15 @@
 | [2102](bug-2102-no-new-enrolment-beside-a-closed-reach.md) | A leaked enrolment file cannot be replaced beside a closed reach | Open |
 | [2103](bug-2103-a-cut-restore-hides-a-closed-reach.md) | After a restore that is cut short, a witness hides a closed reach until its next start | Open |
 | [2104](bug-2104-check-passes-a-file-that-the-service-cannot-read.md) | `basin check` passes a file that the service cannot read | Open |
+| [2141](bug-2141-false-claims-hold-up-restarts.md) | A stranger or one witness could hold up every restart | See the entry |
+| [2142](bug-2142-one-release-stops-a-reach.md) | One release could stop a reach | See the entry |
+| [2143](bug-2143-a-trial-converts-the-data.md) | A trial converted the station's data | See the entry |
+| [2144](bug-2144-a-release-without-the-architecture.md) | A station of another architecture was passed over in silence | See the entry |
+| [2145](bug-2145-a-slow-gauge-fails-a-trial.md) | A station with a slow gauge rejected a sound release | See the entry |
+| [2146](bug-2146-a-station-without-shares-is-ok.md) | `fleet` counted a station that gives no signature shares | See the entry |
+| [2147](bug-2147-a-backup-without-rosters-is-sound.md) | `backup check` called a backup without rosters sound | See the entry |
+| [2148](bug-2148-settings-for-an-overload-are-dropped.md) | A swap or a restore dropped the settings for an overload | See the entry |
+| [2149](bug-2149-status-advises-a-rebuild-after-a-restart.md) | `status` advised a rebuild just after a witness restarted | See the entry |
+| [2150](bug-2150-mismatches-with-outside-specifications.md) | Small mismatches with outside specifications | See the entry |
+| [2160](bug-2160-a-restart-beside-parked-reaches.md) | A restart beside parked reaches failed `/healthz`, and went unnoticed | See the entry |
+| [2163](bug-2163-a-role-aborted-under-its-limits.md) | A relay or witness aborted under a low limit, and did not say why | See the entry |

@@ -73,3 +73,4 @@
 | [1464](bug-1464-no-rebuild-on-a-new-datum.md) | A dark reach could not be rebuilt on a new datum | See the entry |
 | [1621](bug-1621-a-datum-counts-a-swap-that-must-wait.md) | A datum counts a swap that another one holds up, and the reach goes dark | See the entry |
 | [2062](bug-2062-a-closed-reachs-station-in-without.md) | After a closing, the same `--without` stops every change of witnesses | See the entry |
+| [2123](bug-2123-a-datum-beside-a-rebuild-or-a-closing.md) | A datum beside a rebuild or a closing darkened a reach that signed | See the entry |

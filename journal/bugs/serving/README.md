@@ -57,3 +57,5 @@
 | [2010](bug-2010-one-failed-copy-lets-a-witness-leave.md) | One failed copy from the leaver let its removal go ahead | See the entry |
 | [2064](bug-2064-the-cache-is-behind-what-it-has-served.md) | The cache says less than it has said, while a relay is away | See the entry |
 | [2065](bug-2065-a-new-witness-denies-a-closed-reachs-epochs.md) | A witness that joins after a closing gives 404 for that reach's readings | See the entry |
+| [2122](bug-2122-a-removal-went-ahead-of-the-copying.md) | A removal went ahead of the copying of spare reports | See the entry |
+| [2183](bug-2183-an-audit-passes-a-false-datum.md) | `audit` passes a file with a false datum | See the entry |
