@@ -18,10 +18,6 @@ class Postdated(Exception):
     """The relay has a report of the crest for an epoch after the river fell."""
 
 
-LOSES = pytest.mark.xfail(strict=True, raises=CrestLost, reason="only a slow start is mended")
-POSTDATES = pytest.mark.xfail(strict=True, raises=Postdated, reason="no entry is moved back")
-
-
 def record_a_crest_after_a_step(river: River, step_s: int) -> int:
     """The station has reported on a right clock. Returns the epoch of the rise."""
     river.restart_on_the_clock([STATION])
@@ -56,24 +52,15 @@ def test_a_running_station_keeps_a_crest_on_a_right_clock(river: River) -> None:
     demand_the_crest(river, record_a_crest_after_a_step(river, 0))
 
 
-@pytest.mark.parametrize(
-    "fast_s", [pytest.param(LITTLE_S, marks=POSTDATES), pytest.param(HOUR_S, marks=LOSES)]
-)
-def test_known_issue_a_station_that_starts_on_a_fast_clock_keeps_a_crest(
+@pytest.mark.parametrize("fast_s", [LITTLE_S, HOUR_S])
+def test_a_station_that_starts_on_a_fast_clock_keeps_a_crest(
     river: River, fast_s: int
 ) -> None:
     demand_the_crest(river, record_a_crest(river, slow_s=-fast_s))
 
 
-@pytest.mark.parametrize(
-    "step_s",
-    [
-        pytest.param(LITTLE_S, marks=POSTDATES),
-        pytest.param(HOUR_S, marks=LOSES),
-        pytest.param(-HOUR_S, marks=LOSES),
-    ],
-)
-def test_known_issue_a_step_of_the_clock_in_an_outage_spoils_no_later_crest(
+@pytest.mark.parametrize("step_s", [LITTLE_S, HOUR_S, -HOUR_S])
+def test_a_step_of_the_clock_in_an_outage_spoils_no_later_crest(
     river: River, step_s: int
 ) -> None:
     demand_the_crest(river, record_a_crest_after_a_step(river, step_s))

@@ -1,6 +1,8 @@
 //! A station that is cut off keeps its record, sends it afterwards, and never signs an epoch twice (A9).
 #![cfg(test)]
 
+#[path = "cut_off/fast_clocks.rs"]
+mod fast_clocks;
 #[path = "cut_off/leavers.rs"]
 mod leavers;
 

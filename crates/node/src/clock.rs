@@ -1,14 +1,30 @@
 //! The three clocks: the wall for epochs, the boot clock for what has passed, the thread's for budgets.
 
+use std::path::Path;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 pub use basin_archive::now_ms;
+use basin_archive::saved;
 use basin_protocol::Now;
+use basin_protocol::machine::BootId;
+use rand_core::{OsRng, RngCore};
 use rustix::time::{ClockId, clock_gettime};
 
 /// The boot clock goes on while the machine sleeps, so a sleep is no jump of the wall clock (T2).
 pub fn now() -> Now {
     Now { unix_ms: now_ms(), monotonic_ms: basin_archive::since_boot().as_millis() as u64 }
+}
+
+/// Where the kernel's id cannot be read, each process passes for a boot of its own.
+pub fn boot_id() -> BootId {
+    static ID: LazyLock<BootId> = LazyLock::new(|| {
+        let text = saved::bytes(Path::new("/proc/sys/kernel/random/boot_id")).ok().flatten();
+        let digits = text.and_then(|it| String::from_utf8(it).ok()).map(|it| it.replace('-', ""));
+        let id = digits.and_then(|it| BootId::from_str_radix(it.get(..16)?, 16).ok());
+        id.unwrap_or_else(|| OsRng.next_u64())
+    });
+    *ID
 }
 
 /// How long it is until this Unix time, finer than a millisecond.

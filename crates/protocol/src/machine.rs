@@ -133,7 +133,11 @@ pub struct Setup {
     /// How fast it copies old history that no client has asked for. Zero copies none.
     pub backfill_bytes_per_s: u64,
     pub now: Now,
+    pub boot: BootId,
 }
+
+/// Two runs that have the same one have the same monotonic clock.
+pub type BootId = u64;
 
 #[derive(Clone, Debug)]
 pub enum Event {

@@ -19,7 +19,7 @@ use crate::restart::mark::is_mark;
 use crate::roster::Amendment;
 use crate::signing::Memory;
 use crate::statement::{Digest, decode};
-use crate::station::Entry;
+use crate::station::{SavedHour, StampedHour};
 use crate::time::{Jump, Reservation};
 use crate::verdict::Verdict;
 use crate::voucher::VoucherSignature;
@@ -53,7 +53,7 @@ pub const KINDS: &[(&str, Decodes)] = &[
     ("proposals-", is::<Vec<Proposal>>),
     (READING_PREFIX, is::<SavedReading>),
     ("reported-ahead", is::<Epoch>),
-    ("reported-hour-", is::<(u64, Vec<Entry>)>),
+    ("reported-hour-", |it| is::<SavedHour>(it) || is::<StampedHour>(it)),
     ("reported-next", is::<Reservation>),
     ("restored", is::<BTreeSet<Epoch>>),
     ("roster-", is::<Amendment>),

@@ -58,6 +58,7 @@ impl Tape {
             saved: disk.values.clone(),
             entropy: Box::new(ChaCha20Rng::seed_from_u64(self.seed ^ now.monotonic_ms)),
             backfill_bytes_per_s: 20_000,
+            boot: 0,
             now,
         })
     }

@@ -92,6 +92,7 @@ impl World {
             entropy: Box::new(ChaCha20Rng::from_seed(self.dice.r#gen())),
             backfill_bytes_per_s: self.plan.backfill_bytes_per_s,
             now: node.now(self.now_us),
+            boot: (node.deaths_us.len() - node.fresh_starts) as u64,
         });
         node.process = Some(Process {
             machine,
@@ -155,7 +156,9 @@ impl World {
         let node = &self.nodes[id];
         let behind_ms = node.machine_ms(self.now_us) - node.clock_ms(self.now_us);
         if behind_ms > self.plan.period_ms && !node.is_paused() {
-            self.restart(id);
+            self.crash(id);
+            self.nodes[id].fresh_starts += 1;
+            self.start(id);
         }
     }
 

@@ -57,6 +57,8 @@ pub struct Node {
     pub(super) process: Option<Process>,
     /// When each earlier run of its process ended.
     pub(super) deaths_us: Vec<u64>,
+    /// How many of those ended for a step of the clock, and so without a reboot.
+    pub(super) fresh_starts: usize,
     pub(super) uplink: Uplink,
     pub(super) radio: Option<Radio>,
     /// When the next bulk packet may be sent to it.
@@ -139,6 +141,7 @@ impl Node {
             clock_offset_ms: 0,
             process: None,
             deaths_us: Vec::new(),
+            fresh_starts: 0,
             uplink: Uplink::default(),
             radio: None,
             bulk_down_free_us: 0,

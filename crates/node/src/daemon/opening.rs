@@ -56,6 +56,7 @@ impl Opening {
             entropy: Box::new(rand_core::OsRng),
             backfill_bytes_per_s: self.backfill_bytes_per_s,
             now: clock::now(),
+            boot: clock::boot_id(),
         };
         Ok((setup, disk))
     }

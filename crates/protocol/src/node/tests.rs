@@ -29,6 +29,7 @@ pub(super) fn start_on(reach: &Reach, saved: crate::machine::Saved) -> Node {
         saved,
         entropy: entropy(7),
         backfill_bytes_per_s: 0,
+        boot: 0,
         now: reach.view().now,
     })
 }

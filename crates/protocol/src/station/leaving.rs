@@ -26,7 +26,7 @@ impl Station {
         let seated = rosters.last_listing(&view.known.me).map(|(roster, _)| roster.generation);
         let end = seated.and_then(|it| rosters.get(it + 1)).map_or(0, |it| it.from_epoch);
         let is_news = self.leaving.is_none();
-        let unsent = self.record.oldest().filter(|it| *it < end);
+        let unsent = self.record.oldest().filter(|_| self.record.has_any_before(end));
         let leaving = unsent.map(|oldest| {
             let it = self.leaving.get_or_insert(Leaving { oldest, since_ms: up_ms, sent_in: 0 });
             if std::mem::replace(&mut it.oldest, oldest) != oldest {

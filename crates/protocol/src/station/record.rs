@@ -13,9 +13,10 @@ use basin_reading::{Epoch, NodeKey, Scale, Schedule};
 use serde::{Deserialize, Serialize};
 
 use super::adrift::Adrift;
+use super::stamp::Stamp;
 use crate::agreement::Report;
 use crate::identity::Identity;
-use crate::machine::{Action, Label, Saved};
+use crate::machine::{Action, BootId, Label, Saved};
 use crate::restart::Sampled;
 use crate::statement::{Digest, load, put};
 use crate::view::{Effect, View};
@@ -25,8 +26,6 @@ use crate::wire::{LateReports, Message};
 const PREFIX: &str = "reported-hour-";
 /// Relays keep a flood's reports for a year. These take 14 MB. Hours are counted, so no clock can erase one.
 const KEPT_HOURS: usize = 400 * 24;
-/// The boot clock is off by at most one part in so many.
-const DRIFT_PARTS: u64 = 5000;
 /// Reports that too few witnesses have saved are sent again after so many epochs.
 const RESEND_EPOCHS: u64 = 6;
 /// A reach that has been served for so many epochs is having more than a turn (L3).
@@ -51,6 +50,10 @@ impl Entry {
     }
 }
 
+/// An hour's entries. From format 11 on, any stamps follow them, with their boot.
+pub type SavedHour = (u64, Vec<Entry>);
+pub type StampedHour = (SavedHour, BootId, Vec<Stamp>);
+
 /// The reports that are on their way.
 struct Sent {
     last: Epoch,
@@ -65,11 +68,12 @@ pub struct Record {
     /// Each hour's entries in order, by the number that its label has.
     hours: BTreeMap<Epoch, Vec<Entry>>,
     /// The newest sample, until it is known whether its epoch has a reading.
-    pending: Option<Entry>,
-    pending_since_ms: u64,
-    /// When it took each entry of this run, by the boot clock, until others first bear its clock out.
-    undated: BTreeMap<Epoch, u64>,
-    is_dated: bool,
+    pending: Option<(Entry, Stamp)>,
+    boot: BootId,
+    /// Of this boot's unsigned entries since others last bore its clock out, by the same hours.
+    stamps: BTreeMap<u64, Vec<Stamp>>,
+    /// The epoch in which they did, unless that was before the start.
+    dated_in: Option<Epoch>,
     pub(super) adrift: Adrift,
     /// The epochs that it has taken a level for, and those whose date it has found wrong, until the mark has them.
     taken: Vec<Epoch>,
@@ -83,8 +87,13 @@ pub struct Record {
 }
 
 impl Record {
-    pub fn load(saved: &Saved) -> Self {
-        Self { hours: load(saved, PREFIX).collect(), ..Self::default() }
+    pub fn load(saved: &Saved, boot: BootId) -> Self {
+        let mut record = Self { hours: load(saved, PREFIX).collect(), boot, ..Self::default() };
+        for ((hour, entries), taken_in, stamps) in load::<StampedHour>(saved, PREFIX) {
+            record.hours.insert(hour, entries);
+            record.stamps.extend((taken_in == boot).then_some((hour, stamps)));
+        }
+        record
     }
 
     pub fn is_empty(&self) -> bool {
@@ -92,7 +101,9 @@ impl Record {
     }
 
     pub fn has_any_before(&self, end: Epoch) -> bool {
-        self.oldest().is_some_and(|it| it < end)
+        // A fast clock may have dated them later.
+        let may_be_earlier = |stamps: &Vec<Stamp>| stamps.iter().any(|it| it.after + 1 < end);
+        self.oldest().is_some_and(|it| it < end) || self.stamps.values().any(may_be_earlier)
     }
 
     /// Each message costs an overloaded witness a question, a write and an answer. So in a turn that began with
@@ -110,7 +121,8 @@ impl Record {
     }
 
     fn has_a_crest(&self) -> bool {
-        let stages = self.hours.values().flatten().chain(&self.pending).map(|it| it.stage_mm);
+        let pending = self.pending.iter().map(|(entry, _)| entry);
+        let stages = self.hours.values().flatten().chain(pending).map(|it| it.stage_mm);
         stages
             .clone()
             .max()
@@ -146,12 +158,18 @@ impl Record {
     }
 
     /// Takes the open epoch's sample. In an outage it is saved at once, and otherwise it costs no write.
-    pub fn note(&mut self, view: View, entry: Entry) -> Vec<Action> {
+    pub fn note(&mut self, view: View, entry: Entry, last_reported: Epoch) -> Vec<Action> {
         let hour = hour_of(view.known.rosters.schedule(), entry.epoch);
         let stays = |it: &Entry| it.epoch != entry.epoch || !entry.is_signed();
         let mut saves = if entry.is_signed() { self.date(view) } else { Vec::new() };
         saves.extend(self.retain(hour, stays));
-        (self.pending, self.pending_since_ms) = (Some(entry), view.now.monotonic_ms);
+        let stamp = Stamp {
+            epoch: entry.epoch,
+            taken_ms: view.now.monotonic_ms,
+            after: last_reported.max(self.dated_in.map_or(0, |it| it.saturating_sub(1))),
+            may_be_slow: self.dated_in.is_none(),
+        };
+        self.pending = Some((entry, stamp));
         if !entry.is_signed() && view.ledger.outcome(entry.epoch.saturating_sub(1)).is_none() {
             saves.extend(self.keep_unless_signed(view));
         }
@@ -160,11 +178,13 @@ impl Record {
 
     /// Due as each epoch begins. Without a reading, the station cannot know that its report has arrived.
     pub fn keep_unless_signed(&mut self, view: View) -> Vec<Action> {
-        let is_needed = |it: &Entry| view.ledger.signed_mm(it.epoch).is_none();
-        let Some(entry) = self.pending.take().filter(is_needed) else { return Vec::new() };
+        let is_needed = |(it, _): &(Entry, _)| view.ledger.signed_mm(it.epoch).is_none();
+        let Some((entry, stamp)) = self.pending.take().filter(is_needed) else { return Vec::new() };
         let Some(hour) = self.keep(view.known.rosters.schedule(), entry) else { return Vec::new() };
-        if !self.is_dated {
-            self.undated.insert(entry.epoch, self.pending_since_ms);
+        if !entry.is_signed() {
+            let stamps = self.stamps.entry(hour).or_default();
+            stamps.retain(|it| it.epoch != entry.epoch);
+            stamps.push(stamp);
         }
         let oldest = self.hours.keys().next().copied().filter(|_| self.hours.len() > KEPT_HOURS);
         let erasure = oldest.and_then(|it| self.retain(it, |_| false));
@@ -173,27 +193,25 @@ impl Record {
 
     /// Whether the dates of some entries rest on a clock that nobody has borne out.
     pub fn has_undated(&self) -> bool {
-        !self.undated.is_empty() || self.adrift.earliest().is_some()
+        !self.stamps.is_empty() || self.adrift.earliest().is_some()
     }
 
-    /// Others have borne the view's time out, so the boot clock shows when each entry since the start was taken.
-    /// That is done only once: a machine that is paused later may stop its boot clock, and not lose its dates.
+    /// Others have borne the view's time out, so the boot clock shows when each stamped entry was taken.
+    /// The stamps go from the disk too: a second correction could move an entry to an epoch that has been sent.
     pub fn date(&mut self, view: View) -> Vec<Action> {
         let (schedule, now) = (view.known.rosters.schedule(), view.now);
-        let (mut moved, mut changed) = (Vec::new(), BTreeSet::new());
-        self.is_dated = true;
-        for (epoch, taken_ms) in std::mem::take(&mut self.undated) {
-            let (true_ms, hour) = (now.unix_ms_at(taken_ms), hour_of(schedule, epoch));
-            let drift_ms = now.monotonic_ms.saturating_sub(taken_ms) / DRIFT_PARTS;
-            if schedule.deadline_ms(epoch) + schedule.period_ms + drift_ms < true_ms
-                && let Some(entries) = self.hours.get_mut(&hour)
-                && let Some(at) = entries.iter().position(|it| it.epoch == epoch && !it.is_signed())
+        let stamps = std::mem::take(&mut self.stamps);
+        let (mut moved, mut changed) = (Vec::new(), BTreeSet::from_iter(stamps.keys().copied()));
+        self.dated_in = Some(view.epoch());
+        for stamp in stamps.into_values().flatten() {
+            let is_its = |it: &Entry| it.epoch == stamp.epoch && !it.is_signed();
+            if let Some(epoch) = stamp.corrected(schedule, now)
+                && let Some(entries) = self.hours.get_mut(&hour_of(schedule, stamp.epoch))
+                && let Some(at) = entries.iter().position(is_its)
             {
-                self.misdated.push(epoch);
-                // The open epoch may be about to get a live report.
-                let epoch = schedule.epoch_at(true_ms).min(view.epoch() - 1);
-                moved.push(Entry { epoch, ..entries.remove(at) });
-                changed.insert(hour);
+                self.misdated.push(stamp.epoch);
+                let entry = Entry { epoch, ..entries.remove(at) };
+                moved.extend((stamp.after < epoch).then_some(entry));
             }
         }
         let epoch_at = |taken_ms| schedule.epoch_at(now.unix_ms_at(taken_ms)).min(view.epoch() - 1);
@@ -224,7 +242,6 @@ impl Record {
             && same_minute.iter().all(|it| it.epoch != entry.epoch);
         entries.retain(|it| it.epoch != entry.epoch && !(is_full && Some(*it) == highest));
         entries.insert(entries.partition_point(|it| it.epoch < entry.epoch), entry);
-        highest.filter(|_| is_full).and_then(|it| self.undated.remove(&it.epoch));
         self.taken.push(entry.epoch);
         Some(hour)
     }
@@ -255,7 +272,11 @@ impl Record {
             return Vec::new();
         }
         let mut saves = self.date(view);
-        // An entry from the future was dated by a clock that has been set right since.
+        // The mark must first say whether a lost disk has taken another level for the new dates.
+        if !self.taken.is_empty() {
+            return saves.into_iter().map(Effect::Act).collect();
+        }
+        // An entry from the future was dated in an earlier boot, by a clock that has been set right since.
         let is_void = |it: &Entry| open < it.epoch || (!it.is_signed() && is_doubted(it.epoch));
         self.misdated
             .extend(self.hours.values().flatten().filter(|it| is_void(it)).map(|it| it.epoch));
@@ -328,13 +349,16 @@ impl Record {
 
     fn save(&mut self, hour: Epoch) -> Action {
         let label = Label(format!("{PREFIX}{hour}"));
-        match self.hours.get(&hour).filter(|it| !it.is_empty()) {
-            Some(entries) => put(label, &(hour, entries)),
-            None => {
-                self.hours.remove(&hour);
-                Action::Erase(label)
-            }
+        let mut stamps = self.stamps.remove(&hour).unwrap_or_default();
+        let Some(entries) = self.hours.get(&hour).filter(|it| !it.is_empty()) else {
+            self.hours.remove(&hour);
+            return Action::Erase(label);
+        };
+        stamps.retain(|stamp| entries.iter().any(|it| it.epoch == stamp.epoch && !it.is_signed()));
+        if stamps.is_empty() {
+            return put(label, &(hour, entries));
         }
+        put(label, &((hour, entries), self.boot, self.stamps.entry(hour).or_insert(stamps)))
     }
 }
 

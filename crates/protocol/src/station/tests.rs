@@ -24,7 +24,7 @@ fn start(heard: u8) -> (Reach, Station) {
         reach.known.clocks.is_back(now, &key);
         reach.known.clocks.on_bound(now, &key, now.unix_ms);
     }
-    let station = Station::new(station(0), entropy(7), &reach.disks[0], now);
+    let station = Station::new(station(0), entropy(7), &reach.disks[0], now, 0);
     (reach, station)
 }
 
@@ -79,7 +79,7 @@ fn a1_a_station_that_has_used_its_reservation_reports_that_epoch_no_more() {
         reach.disks[0].insert(label, value);
         let tick_ms = reach.now_ms + PERIOD_MS;
         reach.now_ms += restart_after_ms;
-        let mut second = Station::new(station(0), entropy(8), &reach.disks[0], reach.view().now);
+        let mut second = Station::new(station(0), entropy(8), &reach.disks[0], reach.view().now, 0);
         reach.now_ms = tick_ms;
         samples(&reach, &mut second)
     });
@@ -249,7 +249,7 @@ fn signs_after_a_restart(is_kept_back: bool, is_up_meanwhile: bool) -> bool {
     }
     reach.settle(Deed::Page(Box::new(page), vec![]));
     let mut station =
-        Station::new(crate::fixture::station(0), entropy(8), &reach.disks[0], reach.view().now);
+        Station::new(crate::fixture::station(0), entropy(8), &reach.disks[0], reach.view().now, 0);
     station.wake(reach.view());
     reach.archive.outcomes.insert(first + 1, reading);
     offers(&reach, &mut station, Topic::Page(first))

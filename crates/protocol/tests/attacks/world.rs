@@ -161,6 +161,7 @@ impl World {
             saved: self.hosts[number].disk.clone(),
             entropy: Box::new(ChaCha20Rng::seed_from_u64(self.now_ms - START_MS + number as u64)),
             backfill_bytes_per_s: 0,
+            boot: 0,
             now: self.now_at(number),
         });
         self.hosts[number].node = Some(node);

@@ -56,6 +56,7 @@ fn node(reach: &Reach, saved: &Saved) -> Node {
         saved: saved.clone(),
         entropy: entropy(reach.now_ms),
         backfill_bytes_per_s: 0,
+        boot: 0,
         now: reach.view().now,
     })
 }

@@ -1,0 +1,71 @@
+//! A record that a fast clock has dated gets its true dates, and no epoch is signed twice.
+
+use super::*;
+
+/// Returns the crest's epoch. The clock is still ahead.
+fn crest_on_a_fast_clock(world: &mut World, ahead_ms: i64, restarts: bool) -> Epoch {
+    cut_off(world);
+    world.run_epochs(if restarts { 0 } else { 8 });
+    world.set_clock(STATION, ahead_ms);
+    if restarts {
+        world.restart(STATION);
+    }
+    world.run_epochs(MINUTE_EPOCHS);
+    world.set_gauge(STATION, |_| Some(7000));
+    let crest = world.run_epochs(1).start;
+    world.set_gauge(STATION, |_| Some(1000));
+    world.run_epochs(3 * MINUTE_EPOCHS);
+    crest
+}
+
+#[test]
+fn a_crest_gets_its_true_date_once_a_fast_clock_is_set_right() {
+    for ahead_ms in [30_000, 120_000, 3_600_000] {
+        for restarts in [false, true] {
+            let mut world = World::signing(Plan::of(6, 5));
+            let (_signed, stored) = (watch(&mut world), watch_the_crest(&mut world));
+            let crest = crest_on_a_fast_clock(&mut world, ahead_ms, restarts);
+            reconnect(&mut world);
+            world.run_epochs(4);
+            world.set_clock(STATION, 0);
+            world.run_epochs(12);
+            let dates = Vec::from_iter(stored.borrow().values().copied());
+            let is_right = dates.len() >= 3 && dates.iter().all(|it| *it == crest);
+            assert!(is_right, "{dates:?} for {crest}, {ahead_ms} ms ahead, restarted: {restarts}");
+        }
+    }
+}
+
+#[test]
+fn a_leaver_gives_a_crest_that_its_clock_has_dated_after_its_seat() {
+    let mut world = World::signing(Plan::of(6, 5));
+    let (_signed, stored) = (watch(&mut world), watch_the_crest(&mut world));
+    let crest = crest_on_a_fast_clock(&mut world, 3_600_000, true);
+    let heir = world.add_node(Role::Station);
+    assert!(world.swap(STATION, heir, 120_000).is_some());
+    assert!(world.retire_without(&[STATION], 120_000));
+    reconnect(&mut world);
+    world.run_epochs(30);
+    let dates = Vec::from_iter(stored.borrow().values().copied());
+    assert!(dates.len() >= 3 && dates.iter().all(|it| it.abs_diff(crest) <= 1), "{dates:?}");
+    assert!(!world.node(STATION).is_up(), "it keeps its identity");
+}
+
+/// The gauge never gives one level twice. The clock may end a little slow, so that entries seem earlier.
+#[test]
+fn no_entry_moves_back_to_an_epoch_that_has_a_report() {
+    for (away_epochs, end_ms) in [(0, 0), (0, -4000), (2, -4000), (8, 0)] {
+        let (mut world, count) = (World::signing(Plan::of(6, 5)), Cell::new(1000));
+        world.set_gauge(STATION, move |_| Some(count.replace(count.get() + 1)));
+        let signed = watch(&mut world);
+        world.run_epochs(3);
+        cut_off(&mut world);
+        world.run_epochs(away_epochs);
+        world.set_clock(STATION, WRONG_MS);
+        world.run_epochs(2 * MINUTE_EPOCHS);
+        world.set_clock(STATION, end_ms);
+        reconnect(&mut world);
+        world.run_epochs(16);
+        assert!(signed.borrow().late.len() >= 3, "{away_epochs}, {end_ms}");
+    }
+}
