@@ -11,6 +11,13 @@ A step of an hour back during the outage loses the crest too. The node starts af
 **Cause.** In `crates/protocol/src/station/record.rs`, `date` moves an entry only forward, and only entries from before the first live report are kept in `undated`. `send` then drops each entry "from the future", and signs the others under their wrong dates.
 Setting a fast clock right is a step back, so the node starts afresh and forgets `undated`, though the boot clock has run on.
 
-**Fix to try.** Save the boot clock's time and the boot's id with each unsigned entry. Date it from those, in either direction, when three witnesses bear the clock out. An entry that moves back must stay after the last signed report. Move an entry from the future in place of dropping it.
+**Fix.** Each unsigned entry is saved with a stamp: its time by the boot clock, the kernel's id of that boot, and the station's last report until then. When others bear the clock out, the stamps of this boot correct the dates, and are erased before anything is signed. A second correction could otherwise move an entry to an epoch that has been sent.
 
-**Test.** `interop/test_record_on_a_fast_clock.py` has five cases that are expected to fail, and a control.
+The two directions differ. A pause that stops the boot clock can only make an entry seem later than it was, so a move back is always right, and stops after the stamp's last report. A move forward is still made only for entries from before the first report of their run.
+A station that has left also took a record that was dated after its seat for none at all. It now waits for the witnesses' time. The step back of an hour is [bug 2180](bug-2180-a-reset-clock-saves-no-record.md).
+
+**Cost.** A stamp adds about 15 bytes to an entry, and each hour of the record is written once more after the outage.
+
+**Left.** After a reboot nothing can date the earlier entries. An error of under three periods is not corrected.
+
+**Test.** `interop/test_record_on_a_fast_clock.py`, and `crates/adversary/tests/cut_off/fast_clocks.rs`.
