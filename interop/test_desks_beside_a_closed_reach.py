@@ -2,23 +2,11 @@
 
 import contextlib
 import shutil
-import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
-import pytest
-
 from support.basin import SmallBasin, small_basin
-from support.system import BASIN
 from test_operators import desk_of, run
-
-
-class FalseComfortError(Exception):
-    """The runbook lets the operator delete the older backups."""
-
-
-class NoEnrolmentError(Exception):
-    pass
 
 
 def relays(basin: SmallBasin) -> str:
@@ -52,22 +40,22 @@ def restored(basin: SmallBasin, desk: Path, name: str) -> Path:
     return new
 
 
-@pytest.mark.xfail(strict=True, raises=FalseComfortError, reason="the check goes by the key files")
-def test_known_issue_a_restored_desk_says_that_a_backup_lacks_a_closed_reach(tmp_path):
+def test_a_restored_desk_says_that_a_backup_lacks_a_closed_reach(tmp_path):
     with closed_and_left(tmp_path) as (basin, desk):
+        run("backup", "witness", basin.config_file("w1"), "-o", older := tmp_path / "older")
         run("backup", "witness", basin.config_file("w2"), "-o", backup := tmp_path / "backup")
         assert "NO HISTORY OF r02" in run("backup", "check", backup, "--keys", desk)
-        said = run("backup", "check", backup, "--keys", restored(basin, desk, "late"))
-        if "NO HISTORY OF r02" not in said:
-            raise FalseComfortError(said)
+        late = restored(basin, desk, "late")
+        assert "NO HISTORY OF r02" in run("backup", "check", backup, "--keys", late)
+        assert "is sound" in run("backup", "check", older, "--keys", late)
+        # So it would be if no relay had answered.
+        (late / "r02.pem").unlink()
+        assert "NO HISTORY OF r02" in run("backup", "check", backup, "--keys", late)
+        assert '"signature"' in run("export", late, "--reach=r02")
 
 
-@pytest.mark.xfail(strict=True, raises=NoEnrolmentError, reason="only witnesses prove a key")
-def test_known_issue_a_leaked_enrolment_is_replaced_beside_a_closed_reach(tmp_path):
+def test_a_leaked_enrolment_is_replaced_beside_a_closed_reach(tmp_path):
     with closed_and_left(tmp_path) as (basin, desk):
         (desk / "basin.enrolment").unlink()
-        command = BASIN, "enrol", desk, relays(basin)
-        ended = subprocess.run(command, capture_output=True, text=True)
-        if ended.returncode != 0:
-            assert "no witness proves" in ended.stderr
-            raise NoEnrolmentError(ended.stderr)
+        run("enrol", desk, relays(basin))
+        assert basin.key_pem("r02").decode() in (desk / "basin.enrolment").read_text()

@@ -1,19 +1,14 @@
 """An order for every reach, whose `--without` also names a station of a reach that has closed."""
 
-import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from basincheck.rig.basin import RigError
 
 from support.basin import SmallBasin, small_basin
-from support.system import BASIN
 
 SWAP = ["--out=w1", "--in=w6"]
-
-
-class Refused(Exception):
-    pass
 
 
 @pytest.fixture
@@ -33,12 +28,8 @@ def test_a_witness_is_swapped_without_stations_of_two_open_reaches(basin: SmallB
     basin.command("swap", *SWAP, "--without=r01-s01,r02-s01")
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="names are sought in the open reaches only")
-def test_known_issue_a_closed_reachs_station_in_without_stops_no_swap(basin: SmallBasin) -> None:
+def test_a_closed_reachs_station_in_without_stops_no_swap(basin: SmallBasin) -> None:
     close_the_second_reach(basin)
-    argv = [BASIN, "swap", basin.directory, *SWAP, "--without=r01-s01,r02-s01"]
-    done = subprocess.run(argv, capture_output=True, text=True)
-    basin.reread_cluster()
-    if "r02-s01 is of r02, and not of r01" in done.stderr:
-        raise Refused
-    done.check_returncode()
+    with pytest.raises(RigError, match="r02-s01 is of r02, which has closed"):
+        basin.command("retire", "--reach=r01", "--without=r02-s01")
+    basin.command("swap", *SWAP, "--without=r01-s01,r02-s01")

@@ -7,6 +7,6 @@ Nothing is lost, and the command works without that name. But the message does n
 
 **Cause.** `crates/basin/src/authority/routing.rs` narrows the order to the open reaches, and then looks for each name of `without` only in those.
 
-**Fix to try.** Ignore a name whose only reach is closed, unless the order is a `retire`.
+**Fix.** An order that passes over a closed reach also passes over that reach's names in `without`. A `retire` is still refused, and its error says that the reach has closed.
 
-**Test.** `interop/test_without_after_a_closing.py` has an expected failure, and a control.
+**Test.** `test_a_closed_reachs_station_in_without_stops_no_swap`.

@@ -60,6 +60,9 @@ fn reaches_of(
         here.sort_unstable();
         here.dedup();
         match (&here[..], elsewhere.first()) {
+            ([], Some(other)) if open().all(|it| it.reach() != *other) => {
+                bail!("{name} is of {other}, which has closed, and not of {}", list(among))
+            }
             ([], Some(other)) => bail!("{name} is of {other}, and not of {}", list(among)),
             ([], None) => bail!("this basin has no station named {name:?}, and no such witness"),
             _ => Ok(here),
@@ -113,7 +116,13 @@ fn reaches_of(
         // A row for every reach is not for those that have closed.
         None => live,
     };
-    let named = request.without.iter().map(|name| homes(name, &reaches));
+    // An order that passes over a closed reach also passes over the members that it excuses there.
+    let is_closed = |reach: &&ReachId| open().all(|it| it.reach() != **reach);
+    let mut among = reaches.clone();
+    if !matches!(request.action, Action::Retire) {
+        among.extend(scope.iter().filter(is_closed).filter(|it| !reaches.contains(it)));
+    }
+    let named = request.without.iter().map(|name| homes(name, &among));
     let named = named.collect::<Result<Vec<_>>>()?;
     if matches!(request.action, Action::Retire) {
         ensure!(!named.is_empty(), "retire needs the stations to go `without`");

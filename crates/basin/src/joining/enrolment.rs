@@ -20,6 +20,7 @@ use crate::authority::register::Register;
 use crate::authority::witness_client::{Courier, in_each};
 use crate::shared::desk_files::{Enrolment, Reach};
 use crate::shared::missing_reaches::warn_of_missing_reaches;
+use crate::shared::source::proven_key;
 use crate::shared::system::{note, say};
 
 const HEADING: &str = "# Written by `basin enrol`. Give it to a new site, for `basin join`.\n";
@@ -79,16 +80,22 @@ impl Reach {
         Roster::from(self.charter.clone()) == ***register.rosters().charter()
     }
 
-    /// Learns the key by the witnesses' proof. The desk keeps it, and hands it out without a proof
-    /// only if the `last` enrolment had it for the same charter.
+    /// Learns the key by the witnesses' proof, which the other `servers` have too. The desk keeps it,
+    /// and hands it out without a proof only if the `last` enrolment had it for the same charter.
     async fn fetch(
         charter: &Path,
         mut courier: Courier,
+        servers: &[String],
         last: &[Self],
     ) -> Result<(Self, Register)> {
         let (reach, answered) = (courier.reach, courier.ask().await?.answered());
         let pin = charter.with_file_name(format!("{reach}.pem"));
-        let proved = courier.state().founding.and_then(|it| it.group_key());
+        let mut proved = courier.state().founding.and_then(|it| it.group_key());
+        if proved.is_none() {
+            // The witnesses of a closed reach may all have left.
+            let servers = Vec::from_iter(servers.iter().map(String::as_str));
+            proved = proven_key(&courier.client, courier.register.rosters(), &servers).await;
+        }
         proved.iter().try_for_each(|key| save_pin(&pin, key))?;
         let (key, generation) = (load_pin(&pin)?, courier.register.newest().generation);
         if let Some(pem) = key.as_ref().map(key_to_pem) {
@@ -96,7 +103,8 @@ impl Reach {
             ensure!(
                 proved.is_some() || last.iter().any(gave_it),
                 "no witness proves that {} is the key of {}. If {reach} is being commissioned anew, that \
-                 is the old key: delete it. Otherwise start a witness, or name one with --witnesses",
+                 is the old key: delete it. Otherwise start a witness or a relay that has {reach}, or name \
+                 one with --witnesses or --relays",
                 pin.display(),
                 charter.display()
             );
@@ -117,7 +125,8 @@ impl Reach {
 
 pub async fn run(args: Args) -> Result<()> {
     let path = Enrolment::path_in(&args.dir);
-    let servers = Vec::from_iter(args.witnesses.iter().chain(&args.relays).map(Address::to_string));
+    let mut servers =
+        Vec::from_iter(args.witnesses.iter().chain(&args.relays).map(Address::to_string));
     let mut seen = BTreeSet::new();
     for address in servers.iter().map(|it| it.to_ascii_lowercase()) {
         ensure!(
@@ -127,6 +136,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let given = args.authority.as_deref().map(read_authority).transpose()?;
     let last = path.exists().then(|| read_toml::<Enrolment>(&path)).transpose()?;
+    servers.extend(last.iter().filter(|_| args.relays.is_empty()).flat_map(|it| it.relays.clone()));
     fs::create_dir_all(&args.dir).with_context(|| format!("cannot make {}", args.dir.display()))?;
     // This refuses two charters of one reach.
     Register::open_any(&args.dir)?;
@@ -137,7 +147,8 @@ pub async fn run(args: Args) -> Result<()> {
     let couriers = couriers.await?;
     last.iter().try_for_each(|it| it.check_new_charters(given, &couriers))?;
     let handed_out = last.as_ref().map_or(&[][..], |it| &it.reaches);
-    let fetched = in_each(couriers, async |(path, it)| Reach::fetch(&path, it, handed_out).await);
+    let fetched =
+        in_each(couriers, async |(path, it)| Reach::fetch(&path, it, &servers, handed_out).await);
     let (reaches, registers): (_, Vec<_>) = fetched.await?.into_iter().unzip();
 
     let rosters =

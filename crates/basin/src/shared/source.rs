@@ -245,10 +245,13 @@ impl Reach {
             return self;
         };
         let client = Client::new(REQUEST_TIMEOUT);
-        let rosters = follow_rosters(&client, known, &[]).await;
-        let witnesses =
-            Vec::from_iter(rosters.newest().witnesses.iter().map(|it| it.http.as_str()));
-        if let Some(key) = proven_key(&client, &rosters, &witnesses).await {
+        // The witnesses of a closed reach may all have left.
+        let relays = self.servers.iter().filter(|it| it.is(Role::Relay));
+        let relays = Vec::from_iter(relays.map(|it| it.address.clone()));
+        let rosters = follow_rosters(&client, known, &relays).await;
+        let witnesses = rosters.newest().witnesses.iter().map(|it| &it.http);
+        let servers = Vec::from_iter(witnesses.chain(&relays).map(String::as_str));
+        if let Some(key) = proven_key(&client, &rosters, &servers).await {
             self.trust = Trust::Key(Box::new(key));
         }
         self

@@ -4,7 +4,8 @@
 //! restored from its page. What the witness has voted is no part of it: a restored witness has forgotten
 //! that, and abstains like any that has lost its disk (C5).
 
-use std::path::Path;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 use std::{fmt, fs};
@@ -15,7 +16,7 @@ use basin_api::wire::text::Text;
 use basin_archive::snapshot::{outcomes_on_disk, pages_on_disk};
 use basin_archive::{Archive, may_lack_rosters_on_disk};
 use basin_node::keys::{load_first_epoch, load_pin, pin_path, save_pin};
-use basin_node::{Charters, Home, WitnessConfig};
+use basin_node::{CharterFile, Charters, Home, WitnessConfig};
 use basin_protocol::consensus::Settled;
 use basin_protocol::log;
 use basin_protocol::roster::Rosters;
@@ -203,7 +204,7 @@ pub fn check(reader: Reader, first: Reach, keys: Option<&Path>) -> Result<()> {
         Ok(None)
     };
     let tallies = read(reader, first, compare_keys, |_, _| Ok(()))?;
-    let mut absent = keys.map(reaches_with_keys_in).transpose()?.unwrap_or_default();
+    let mut absent = keys.map(reaches_known_in).transpose()?.unwrap_or_default();
     absent.retain(|id| tallies.iter().all(|it| it.reach.id != *id));
     let in_doubt = tallies.iter().filter(|it| it.lacks_rosters).map(|it| it.reach.id.to_string());
     let in_doubt = Vec::from_iter(in_doubt).join(", ");
@@ -223,14 +224,16 @@ pub fn check(reader: Reader, first: Reach, keys: Option<&Path>) -> Result<()> {
     ))
 }
 
-fn reaches_with_keys_in(dir: &Path) -> Result<Vec<ReachId>> {
-    let mut reaches = Vec::new();
+/// By their keys and by their charters, since a restored desk may lack a key.
+fn reaches_known_in(dir: &Path) -> Result<BTreeSet<ReachId>> {
+    let charters = CharterFile::find_in(dir)?;
+    let reach_of = |path: &PathBuf| Ok(CharterFile::read(path)?.reach);
+    let mut reaches = charters.iter().map(reach_of).collect::<Result<BTreeSet<_>>>()?;
     for entry in fs::read_dir(dir).with_context(|| format!("cannot list {}", dir.display()))? {
         let name = entry?.file_name();
         reaches
             .extend(name.to_str().and_then(|it| it.strip_suffix(".pem")?.parse::<ReachId>().ok()));
     }
-    reaches.sort_unstable();
     Ok(reaches)
 }
 
