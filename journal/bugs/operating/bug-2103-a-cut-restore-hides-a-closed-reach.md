@@ -6,8 +6,9 @@
 After 70 s it still left the reach out of `/v1/reaches`, and gave 503 for its `key.pem` and `latest`. `/healthz` was 200, and `fleet` showed no fault. It did serve the readings by epoch. That was seen in two runs of two, and breaks P25.
 A restart cures it. After a whole restore, or with no backup at all, the witness serves the reach within ten seconds. The file `unproved-restore` outlasts the restart.
 
-**Cause.** Not traced. The witness logs `the reach has closed` 50 ms after it has opened the reach. So it seems to come to rest because it has every outcome and the last page, before it has published the key.
+**Cause.** `has_fetched` in `node/closed.rs` asked only for the outcomes, the last page and the voucher, which the restore had brought. So the witness came to rest before it had the log's record that proves the key.
 
-**A fix to try.** Let a witness come to rest only once it has published the key.
+**Fix.** A node of a closed reach has fetched enough only once its log holds the founding too. Its patience is as before.
+That alone failed: the record came, and the witness came to rest before the upkeep that publishes it. So it also publishes the key as it comes to rest.
 
-**Test.** None.
+**Test.** `test_a_witness_serves_a_closed_reach_after_a_restore_that_was_cut_short`.

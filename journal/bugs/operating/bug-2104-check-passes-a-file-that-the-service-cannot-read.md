@@ -7,6 +7,6 @@ A witness's `identity.relay-keys`, which the keeper makes by hand, passes the ch
 
 **Cause.** The check reads the files with the rights of whoever runs it.
 
-**A fix to try.** For a node under `/var/lib/basin/nodes`, let root's check take the user of the node's unit.
+**Fix.** For a file under `/var/lib/basin/nodes`, root's check runs once more as the user who owns the file's directory. A directory that belongs to root is checked as before, since such a node may be run by root.
 
-**Test.** None.
+**Test.** `test_roots_check_fails_a_file_that_only_root_can_read`.

@@ -1,10 +1,14 @@
 //! What a packaged unit can read. Whoever sets a site up is root, and can read far more.
 
-use std::path::{Path, PathBuf};
+use std::env;
+use std::fs::File;
+use std::os::unix::fs::MetadataExt;
+use std::path::{self, Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use basin_node::SensorConfig;
+use rustix::process::geteuid;
 
 use crate::shared::system::run_program;
 
@@ -54,6 +58,32 @@ pub fn check_permitted(sensor: &SensorConfig) -> Result<()> {
                 )
             })
     })
+}
+
+/// Root checks a unit's file once more as the user who owns that node's directory.
+pub fn check_as_its_user(file: &Path, kind: &str) -> Result<()> {
+    let file = path::absolute(file)?;
+    let dir = file.parent().unwrap_or(&file).canonicalize()?;
+    let owner = dir.metadata()?;
+    if !geteuid().is_root() || !dir.starts_with(NODES) || owner.uid() == 0 {
+        return Ok(());
+    }
+    let mut command = Command::new("setpriv");
+    command.args([format!("--reuid={}", owner.uid()), format!("--regid={}", owner.gid())]);
+    command.arg(if kind == "station" { "--groups=dialout" } else { "--clear-groups" });
+    // This program may lie in a directory that only root can enter.
+    command.stdin(File::open(env::current_exe()?)?).arg("/proc/self/fd/0");
+    command.args(["check", "--as", kind]).arg(dir.join(file.file_name().unwrap_or_default()));
+    let ended = command.output().context("cannot run setpriv")?;
+    let said = String::from_utf8_lossy(&ended.stderr);
+    let errors = Vec::from_iter(said.lines().filter_map(|it| Some(it.split_once(": error: ")?.1)));
+    ensure!(
+        ended.status.success(),
+        "root can use it, but the service's user cannot: {}. Give such a file the owner of {}",
+        if errors.is_empty() { said.trim().into() } else { errors.join("; ") },
+        dir.display()
+    );
+    Ok(())
 }
 
 #[cfg(test)]

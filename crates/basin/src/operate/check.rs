@@ -65,6 +65,10 @@ impl Kind {
         best.filter(|it| score(it) > 0).context("it has no key of any configuration: give --as")
     }
 
+    fn name(self) -> String {
+        format!("{self:?}").to_lowercase()
+    }
+
     fn role(self) -> Option<Role> {
         match self {
             Self::Station => Some(Role::Station),
@@ -96,6 +100,10 @@ pub fn run(args: Args) -> Result<()> {
         let kind = kind.and_then(|kind| {
             kind.role().map_or(Ok(()), |role| taking_over::check(role, path)).map(|()| kind)
         });
+        let kind = kind.and_then(|kind| match findings.errors.is_empty() {
+            true => sandbox::check_as_its_user(path, &kind.name()).map(|()| kind),
+            false => Ok(kind),
+        });
         findings.errors.extend(kind.as_ref().err().map(|it| format!("{it:#}")));
         findings.notes.iter().for_each(|it| note(format_args!("{file}: note: {it}")));
         findings
@@ -103,12 +111,7 @@ pub fn run(args: Args) -> Result<()> {
             .iter()
             .for_each(|it| note(format_args!("{file}: error: {}", it.trim_end())));
         match kind.ok().filter(|_| findings.errors.is_empty()) {
-            Some(kind) => {
-                said = said.and(say(format_args!(
-                    "{file}: valid ({})",
-                    format!("{kind:?}").to_lowercase()
-                )))
-            }
+            Some(kind) => said = said.and(say(format_args!("{file}: valid ({})", kind.name()))),
             None => invalid += 1,
         }
     }

@@ -73,7 +73,8 @@ impl Winding {
         }
         let has_tried = self.has_known_for(view, patience_ms(view))
             && self.gained_ms + patience_ms(view) <= view.up_ms();
-        has_tried || (owed.is_none() && is_all_signed(view, end))
+        // A restore may have brought all but the proof of the key, without which the reach is not served.
+        has_tried || (founding.is_some() && owed.is_none() && is_all_signed(view, end))
     }
 }
 
@@ -93,6 +94,8 @@ impl Node {
             turn.actions.extend(self.station.iter_mut().flat_map(|it| it.erase_shares()));
         }
         if self.winding.is_at_rest {
+            // The upkeep that would publish a record that has just come runs no more.
+            self.publish_key(turn);
             self.known.peers.clear();
             // No waking reaches a node at rest, and a parked one would withhold its answers (L2).
             *self.parking = Default::default();
