@@ -106,3 +106,16 @@ fn o10_a_sleeper_crosses_the_bridge_on_the_witnesses_word() {
     assert!(world.run_until(MINUTE_MS, has_one_sharing_of_the_newest_roster));
     assert_eq!(world.node(sleeper).key_report().unwrap().generation, 3);
 }
+
+/// Its witnesses change the format of none of their other reaches before this one has the order.
+#[test]
+fn o11_a_dark_reach_takes_a_version_without_the_stations_that_are_excused() {
+    let mut world = World::signing(Plan::of(6, 5));
+    (0..4).for_each(|id| world.crash(id));
+    let mut step = Step::from(Change::WireVersion(basin_protocol::wire::VERSIONS.1.into()));
+    step.conditions.excused = (0..4).map(|id| world.node(id).member.key).collect();
+    send(&mut world, vec![step]);
+    world.run_epochs(6);
+    assert!(matches!(world.steps()[..], [StepState::Waiting(_)]), "a short outage is no excuse");
+    see_through(&mut world, 2 * MINUTE_MS);
+}

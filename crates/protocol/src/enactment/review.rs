@@ -289,12 +289,14 @@ impl Review<'_> {
         wait_unless(is_a_quorum || silent.is_empty(), || Wait::Witnesses(names(silent)))
     }
 
-    /// Whoever is excused, those that speak the version must be able to sign and to settle.
+    /// Whoever is excused, those that speak the version must be able to settle, and to sign unless the
+    /// reach is dark anyway. Each witness judges that by what it hears, since a leader could leave words out.
     fn judge_version(&self, step: &Step, version: u32) -> Result<(), Wait> {
         let roster = self.rosters.newest();
         let speaks = |it: &&Arc<Member>| self.word_of(&it.key).is_some_and(|it| it.speaks(version));
-        let can_work = roster.stations.iter().filter(speaks).count()
-            >= roster.quorum().honest_alone()
+        let can_sign =
+            roster.stations.iter().filter(speaks).count() >= roster.quorum().honest_alone();
+        let can_work = (can_sign || self.log.is_dark(roster))
             && roster.witnesses.iter().filter(speaks).count() >= roster.witness_quorum().settling();
         let is_excused = |key| can_work && step.conditions.excused.contains(key);
         let awaited = names(

@@ -303,6 +303,16 @@ fn o11_a_version_needs_the_word_of_all_who_are_not_excused_and_of_quorums() {
 }
 
 #[test]
+fn o11_no_excuse_lets_a_version_stop_a_reach_whose_stations_are_heard() {
+    let mut reach = Reach::founded(5);
+    let mut list = list(&reach, [Change::WireVersion(9)]);
+    list.steps[0].conditions.excused = (2..5).map(|it| station(it).key()).collect();
+    adopt(&mut reach, list);
+    announce(&mut reach, (0..2).map(station).chain((0..5).map(witness)));
+    assert_eq!(wait(&reach, 0), Some(Wait::Version(names((2..5).map(station)))));
+}
+
+#[test]
 fn r4_a_removal_waits_until_two_that_stay_hold_the_history() {
     let mut reach = ordered([remove(0)]);
     announce(&mut reach, (0..4).map(witness));

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use basin_reading::{Epoch, NodeKey};
+use basin_reading::{Epoch, NodeKey, Roster};
 
 use super::{Log, PartPlace, SharingRef, State};
 use crate::machine::Ledger;
@@ -113,6 +113,13 @@ impl Log {
         lost.retain(|it| !it.is_vacant() && !self.is_silent_for(it, LOST_EPOCHS));
         lost.dedup();
         lost
+    }
+
+    /// Whether this witness has lost so many stations that the rest cannot sign.
+    pub fn is_dark(&self, roster: &Roster) -> bool {
+        let seated = roster.stations.iter().filter(|it| !it.is_vacant());
+        let heard = seated.filter(|it| !self.is_silent_for(&it.key, LOST_EPOCHS));
+        heard.count() < roster.quorum().honest_alone()
     }
 
     /// Whether it holds an order to rebuild a seat that it has not heard lately. The log then goes on
