@@ -166,6 +166,16 @@ def test_a_station_goes_back_from_a_release_that_converts_its_data(machine):
     assert not (machine.root / "var/cache/basin-update/private/trial-data").exists()
 
 
+def test_only_the_copy_of_the_data_is_marked_as_on_trial(machine):
+    machine.write(f"{HOME}/data/r01/state/state-0.log", "")
+    machine.write("package/usr/bin/converts", "")
+    machine.attempt("dpkg-deb --build package 1.deb")
+    machine.publish("*")
+    machine.write("before", fleet("ok"))
+    marked = machine.attempt(f"./update {STATION} >/dev/null 2>&1 || find var -name on-trial")
+    assert marked == "var/cache/basin-update/private/trial-data/r01/state/on-trial\n"
+
+
 def test_a_station_whose_stop_ended_badly_stays_stopped(machine):
     machine.write("stubs/systemctl", "#!/bin/sh\n[ $1 != show ] || echo failed\n")
     machine.publish("*")
@@ -225,16 +235,11 @@ def test_publish_offers_a_release_to_no_more_new_stations_than_the_margin(machin
         assert ("is offered to" if is_offered else "its margin is 4") in said, (patterns, said)
 
 
-class LeftOut(Exception):
-    """The release to which the station has gone back cannot talk to its reach."""
-
-
-@pytest.mark.xfail(strict=True, raises=LeftOut, reason="the trial runs the old format's program")
-def test_known_issue_a_station_that_missed_a_change_of_wire_format_updates_itself(machine):
+@pytest.mark.parametrize("has_changed", [True, False])
+def test_a_station_that_changes_its_wire_format_on_trial_cannot_go_back(machine, has_changed):
     machine.write("usr/bin/basin", f"#!/bin/sh\n{PROGRAM.replace('(wire)', '(earlier wire)')}\n")
+    change = f"echo {int(has_changed)} >$MACHINE/{HOME}/config.toml.wire"
+    machine.write("stubs/systemctl", f"#!/bin/sh\n[ $1 != restart ] || {change}\n{SYSTEMCTL}\n")
     machine.publish("*")
-    # The new program hands over to the installed one, which the witnesses no longer hear.
-    said = machine.update(before="offline", on_trial="offline")
-    if not said.endswith("installed 1\n"):
-        assert said.endswith("went back, since it was offline\n")
-        raise LeftOut
+    ending = "installed 1\n" if has_changed else "went back, since it was offline\n"
+    assert machine.update(before="offline", on_trial="offline").endswith(ending)

@@ -321,6 +321,8 @@ impl Label {
     pub const SECRET_PREFIX: &str = "secret-";
     /// C5: the value by which a node knows an old disk.
     pub const MARK: &str = "mark";
+    /// Each hour of a station's record of an outage has such a label (A9).
+    pub const RECORD_PREFIX: &str = "reported-hour-";
 
     /// A secret belongs in a file of its own, which can be wiped.
     pub fn is_secret(&self) -> bool {

@@ -9,7 +9,11 @@ update-stations.md says that an offline station still looks for updates, and cha
 
 **Cause.** The program on trial hands over to the one that `config.toml.wire` names. That looks for the next in `/usr/lib/basin/wire-13`, which only the installing makes. So the trial runs the old program, which the witnesses no longer hear, and `deploy/update/update` blames the release.
 
-**A fix to try.** A trial of another wire format tests nothing of the new daemon anyway. So install such a release once it has passed its check, if the station was offline before.
-Stations of 0.3.0 run their own script, which no fix reaches. For those, the trial's unit comes from the new package, and can set `BASIN_PROGRAMS` to a directory that has both programs. Or the changelog must say that each station named in `without` needs a login.
+**Fix.** A station's program that is not installed, and finds the node on the format before its own, asks whether the reach has changed: a roster in force must order its format, and three witnesses must speak it. It then takes over, in place of handing over. That is in the new package, so it also works under the script of 0.3.0.
+The new script installs a release at once if the format has changed on trial, since the earlier program could then neither read the data nor be heard.
 
-**Test.** `test_known_issue_a_station_that_missed_a_change_of_wire_format_updates_itself` in `interop/test_update_scripts.py`. It has stubs. The find was made on the packages.
+`BASIN_PROGRAMS` in the trial's unit was rejected. Every station on trial would say that it is ready, and an order could then strand one that goes back.
+
+**Tests.** `test_a_station_that_missed_a_change_of_wire_format_makes_it_on_trial`, with the program of 0.3.0, and `test_a_station_that_changes_its_wire_format_on_trial_cannot_go_back`. The second replaces the expected failure, which demanded that any station that is offline install such a release untried.
+
+**Cost.** Under the script of 0.3.0 that trial can still fail, as on a bad radio. The station's data are converted by then, so it does not start until the release is published again or installed by hand.

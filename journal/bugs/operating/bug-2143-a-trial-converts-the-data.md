@@ -10,4 +10,4 @@
 
 **Tests.** `test_a_station_goes_back_from_a_release_that_converts_its_data`, and `convert_on_a_copy` under real systemd. The first replaces the expected failure, whose stub converted the data at any restart on trial, wherever they lay.
 
-**Cost.** Room for a copy, and a second restart. What the station saves during such a trial goes with the copy, and an erasure that falls in it reaches the station's own data only after the trial.
+**Cost.** Room for a copy, and a second restart. What the station saves during such a trial goes with the copy, but for [its record](bug-2151-a-trial-on-a-copy-lost-its-record.md), and an erasure that falls in it reaches the station's own data only after the trial.

@@ -41,6 +41,11 @@ impl Spoken {
         answers.filter(|it| !it.overlap(Versions::SPOKEN)).count()
     }
 
+    /// How many have a version in common with this program.
+    pub fn alike(&self) -> usize {
+        self.0.iter().filter(|(_, versions)| versions.is_some()).count() - self.strangers()
+    }
+
     /// How many speak only later versions than this program.
     pub fn newer(&self) -> usize {
         let answers = self.0.iter().filter_map(|(_, versions)| *versions);

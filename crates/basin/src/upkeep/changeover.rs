@@ -7,18 +7,21 @@
 //! reach that is chartered after the change has no such roster.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::time::Duration;
 
+use anyhow::Result;
 use basin_api::client::Client;
 use basin_archive::Archive;
 use basin_cluster::Role;
-use basin_node::{OpenReach, Upkeep};
+use basin_node::keys::{add_kept_rosters, pin_path};
+use basin_node::{CharterFile, OpenReach, StationConfig, Upkeep};
 use basin_reading::warning::Warning;
 use basin_reading::{ReachPhase, Roster};
 use tokio::time::sleep;
 
-use super::programs::NEXT;
-use super::shortest_period;
+use super::programs::{NEXT, OWN};
+use super::{REQUEST_TIMEOUT, shortest_period};
 use crate::shared::source::follow_rosters;
 use crate::shared::system::now_ms;
 use crate::shared::versions::Spoken;
@@ -36,6 +39,19 @@ pub async fn wait(role: Role, client: &Client, upkeep: &Upkeep) {
         () = last_date(upkeep), if role != Role::Station => {}
         () = witnesses_change(role, client, upkeep) => {}
     }
+}
+
+/// Whether this station's reach has changed to this program's version, by the same two signs.
+pub async fn has_been_missed(config: &Path) -> Result<bool> {
+    let config = StationConfig::load(config)?;
+    let mut known = CharterFile::load_rosters(&config.charter)?;
+    let pin = pin_path(&config.identity, known.charter().reach);
+    add_kept_rosters(&mut known, &pin)?;
+    let rosters = follow_rosters(&Client::new(REQUEST_TIMEOUT), known, &config.relays).await;
+    let roster = rosters.in_force(now_ms());
+    Ok(roster.annex.wire_version == Some(OWN.into())
+        && Spoken::ask(roster.reach, &roster.witnesses).await.alike()
+            >= roster.witness_quorum().one_honest())
 }
 
 fn orders_next(roster: &Roster) -> bool {

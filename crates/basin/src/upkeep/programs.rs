@@ -21,7 +21,7 @@ use basin_archive::saved::{self, Saved};
 use basin_node::{Versions, files};
 use tracing::{info, warn};
 
-const OWN: u8 = Versions::SPOKEN.newest;
+pub const OWN: u8 = Versions::SPOKEN.newest;
 /// A node takes one version at a time, and never goes back.
 pub const NEXT: u8 = OWN + 1;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
@@ -59,6 +59,17 @@ impl Programs {
             warn!("this node cannot follow a change of the wire format: {why:#}");
         }
         Ok(())
+    }
+
+    /// Whether the node spoke the version before this one, and that program could not find this one.
+    pub fn is_next_but_not_installed(&self) -> bool {
+        self.earlier_version() == Some(OWN - 1) && !self.path(OWN).exists()
+    }
+
+    /// The node speaks this program's version from now on.
+    pub fn take_over(&self) -> Result<()> {
+        info!("the reach has changed to version {OWN} of the wire format, and this node follows");
+        self.save_version(OWN)
     }
 
     /// Refuses if the node runs another installed program, whose data this one must not convert.

@@ -36,7 +36,10 @@ impl Opening {
             Some([_, log]) => {
                 store.pin_copies((log, self.archive.reach()), &self.pin_path, &mut saved)?
             }
-            None => store.pin_mark(&keys::mark_path(&self.pin_path))?,
+            None => {
+                store.pin_trial_record(&self.pin_path, &mut saved)?;
+                store.pin_mark(&keys::mark_path(&self.pin_path))?
+            }
         };
         let Self { role, state_dir, pin_path, rosters, archive, identity, .. } = self;
         basin_protocol::saved::check(&saved)

@@ -15,6 +15,7 @@ mod spares;
 mod state;
 #[cfg(test)]
 mod tests;
+mod trial;
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -39,6 +40,7 @@ pub use shared::SharedLog;
 pub(crate) use spares::spare_head;
 use spares::{Spares, brings_back_shares};
 use state::State;
+use trial::TrialRecord;
 use zeroize::Zeroizing;
 
 pub type Saved = BTreeMap<Label, Zeroizing<Vec<u8>>>;
@@ -56,6 +58,8 @@ pub struct Store {
     must_sync_mark: bool,
     /// Only a witness has them.
     spares: Option<Spares>,
+    /// Only a station that runs on a copy of its data has one.
+    trial: Option<TrialRecord>,
 }
 
 impl Store {
@@ -87,6 +91,7 @@ impl Store {
                     copies: None,
                     must_sync_mark: false,
                     spares: None,
+                    trial: None,
                 },
                 saved,
             ))
@@ -151,6 +156,7 @@ impl Store {
     fn write_copies(&mut self) -> Result<()> {
         let must_sync = std::mem::take(&mut self.must_sync_mark);
         self.spares.as_mut().map(Spares::sync).transpose()?;
+        self.trial.as_mut().map(TrialRecord::sync).transpose()?;
         self.copies.as_mut().map(|it| it.sync(must_sync)).transpose()?;
         let Some(mark) = &mut self.mark else { return Ok(()) };
         mark.write();
@@ -186,6 +192,7 @@ impl Store {
                 }
                 self.state.put(label, value);
                 self.copies.iter_mut().for_each(|it| it.put(label, value));
+                self.trial.iter_mut().for_each(|it| it.put(label, value));
             }
             self.spares.iter_mut().for_each(|it| it.put(label, value));
             anyhow::Ok(())
@@ -206,6 +213,7 @@ impl Store {
             } else {
                 self.state.erase(label);
                 self.copies.iter_mut().for_each(|it| it.erase(label));
+                self.trial.iter_mut().for_each(|it| it.erase(label));
             }
             self.spares.iter_mut().for_each(|it| it.erase(label));
             anyhow::Ok(())

@@ -23,7 +23,7 @@ use crate::view::{Effect, View};
 use crate::wire::{LateReports, Message};
 
 /// A live report waits for every value whose label begins with `reported-` (D1).
-const PREFIX: &str = "reported-hour-";
+const PREFIX: &str = Label::RECORD_PREFIX;
 /// Relays keep a flood's reports for a year. These take 30 MB. Hours are counted, so no clock can erase one.
 const KEPT_HOURS: usize = 400 * 24;
 /// Reports that too few witnesses have saved are sent again after so many epochs.
