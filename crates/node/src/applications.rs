@@ -139,7 +139,7 @@ impl Applications {
         let charters = Arc::new(charters);
         let charter = async move |Path(reach): Path<String>| {
             let charter = reach.parse().ok().and_then(|it| charters.get(&it));
-            let charter = charter.ok_or_else(|| Refusal::not_found("no such reach is served here"));
+            let charter = charter.ok_or_else(Refusal::no_reach);
             charter.map(|it| Cache::Never.on(Json(&**it)))
         };
         Router::new()

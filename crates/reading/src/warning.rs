@@ -290,6 +290,8 @@ pub enum Code {
     NotCaughtUp,
     NoReading,
     NoPage,
+    /// The server does not serve the reach, and so says nothing of what the path names in it.
+    NoReach,
     /// A refusal whose status says all that a program needs, or a code of a later release.
     #[default]
     #[serde(other)]

@@ -162,6 +162,6 @@ async fn list(
     Segments(reach): Segments<String>,
 ) -> Result<Response, Refusal> {
     let stages = reach.parse().ok().and_then(|it: ReachId| listed.get(&it));
-    let stages = stages.ok_or_else(|| Refusal::not_found("no such reach is served here"))?;
+    let stages = stages.ok_or_else(Refusal::no_reach)?;
     Ok(Cache::Polled.on(Json(stages)))
 }

@@ -172,7 +172,7 @@ impl Basin {
 
     fn reach(&self, name: &str) -> Result<&Reach, Refusal> {
         let reach = name.parse().ok().and_then(|reach| self.reaches.get(&reach));
-        reach.ok_or_else(|| Refusal::not_found("no such reach is served here"))
+        reach.ok_or_else(Refusal::no_reach)
     }
 }
 

@@ -99,6 +99,10 @@ impl Refusal {
         Self::new(StatusCode::NOT_FOUND, error)
     }
 
+    pub fn no_reach() -> Self {
+        Self::not_found("no such reach is served here").coded(Code::NoReach)
+    }
+
     pub fn unavailable(error: impl Into<String>) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, error)
     }
@@ -132,7 +136,7 @@ impl FromRequestParts<Arc<Api>> for Reach {
         let params = params.map_err(|error| Refusal::bad_request(error.body_text()))?;
         let reach = params.iter().next().and_then(|(_, name)| name.parse::<ReachId>().ok());
         let archive = reach.and_then(|reach| api.archives.get(&reach)).cloned();
-        archive.map(Self).ok_or_else(|| Refusal::not_found("no such reach is served here"))
+        archive.map(Self).ok_or_else(Refusal::no_reach)
     }
 }
 
