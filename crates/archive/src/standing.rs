@@ -237,7 +237,7 @@ impl Archive {
         self.holds_all_between_latest_and(self.first_not_due())
     }
 
-    pub(crate) fn holds_all_between_latest_and(&self, end: Epoch) -> bool {
+    pub fn holds_all_between_latest_and(&self, end: Epoch) -> bool {
         self.holds_all(self.store().newest_signed().map_or(0, |(epoch, _)| epoch)..end)
     }
 

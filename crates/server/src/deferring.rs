@@ -10,6 +10,9 @@
 //! - `or-final`: an answer that can never change is given all the same, if it is at hand.
 //! - `later`: a stream is given all the same, for a while.
 //!
+//! A relay that was paused or cut off is behind before it knows that. So at the cache's first try it also refuses
+//! `latest` and a stream while it lacks an epoch that the cache may have given already.
+//!
 //! If every relay is behind, they may have lost each other too, and the cache must not go back to older
 //! readings. So a refusal says in `Basin-Holds` how new this relay's are. The cache's last try repeats
 //! the last such header as `Basin-As-New-As`, and a relay that holds less refuses that too.
@@ -28,7 +31,7 @@ use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use basin_archive::Archive;
-use basin_reading::ReachId;
+use basin_reading::{Epoch, ReachId};
 use futures_util::StreamExt;
 use tokio::time::sleep;
 
@@ -36,6 +39,8 @@ use super::answer::{Cache, Refusal};
 use super::{Api, stream};
 
 pub const ONLY_IF_CURRENT: &str = "basin-only-if-current";
+/// The demand of a cache that has further tries.
+pub const FIRST_TRY: &str = "yes";
 const HOLDS: &str = "basin-holds";
 const AS_NEW_AS: &str = "basin-as-new-as";
 const SHIPPED_CACHE: &str = "1.1 basin-cache";
@@ -136,6 +141,13 @@ pub fn with_gaps_if(has_gaps: bool, mut response: Response) -> Response {
         response.extensions_mut().insert(HasGaps);
     }
     response
+}
+
+/// Whether this is a cache's first try, and the relay lacks an outcome after its newest reading and before `end`.
+pub fn may_trail(request: &HeaderMap, archive: &Archive, end: Epoch) -> bool {
+    request.get(ONLY_IF_CURRENT).is_some_and(|it| it == FIRST_TRY)
+        && archive.keyed().is_some()
+        && !archive.holds_all_between_latest_and(end)
 }
 
 /// The reaches that a relay should serve, and cannot.

@@ -20,7 +20,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::answer::{Answer, Cache, Params, Reach, Refusal, Span, keyed, parse_number};
-use super::deferring::{ONLY_IF_CURRENT, with_gaps_if};
+use super::deferring::{ONLY_IF_CURRENT, may_trail, with_gaps_if};
 use super::turns::in_fallible_parts;
 use super::{Api, Request, Sharing};
 
@@ -103,10 +103,15 @@ pub async fn latest(
         }
     };
     tokio::time::timeout(FETCH_WAIT, settled).await.ok();
+    // The cache drops its copy of a reading at the last whole second before that epoch's deadline.
+    let present_ms = archive.present_ms();
+    let end =
+        archive.epoch_at(present_ms / 1000 * 1000 + 999).min(archive.epoch_at(present_ms) + 1);
+    let may_trail = may_trail(&headers, &archive, end);
     let latest = archive
         .latest()
         .ok_or_else(|| Refusal::unavailable("no reading is known yet").coded(Code::NoReading))?;
-    let (due_ms, present_ms) = (archive.schedule().deadline_ms(latest.epoch), archive.present_ms());
+    let due_ms = archive.schedule().deadline_ms(latest.epoch);
     // A page that is open must not hold a level on a new datum against its old flood stages.
     let scale = match archive.latest_of_known_scale() {
         Some(known) if latest.epoch <= known.epoch => {
@@ -114,7 +119,8 @@ pub async fn latest(
         }
         _ => "unknown".into(),
     };
-    Ok(Cache::Until { due_ms, present_ms }.on(([("basin-scale", scale)], Json(latest))))
+    let answer = ([("basin-scale", scale)], Json(latest));
+    Ok(with_gaps_if(may_trail, Cache::Until { due_ms, present_ms }.on(answer)))
 }
 
 #[derive(serde::Deserialize)]
@@ -238,7 +244,7 @@ pub async fn range(
         (true, true) => Cache::Seconds(1),
         (true, false) => Cache::ForEver,
     };
-    let has_gaps = !is_whole && archive.is_copying();
+    let has_gaps = !is_whole && (archive.is_copying() || !archive.holds_all_since_latest());
     let array = array_in_parts(archive, epochs, is_whole);
     Ok(with_gaps_if(has_gaps, cache.on(([(CONTENT_TYPE, "application/json")], array))))
 }

@@ -24,7 +24,7 @@ use axum::extract::State;
 use axum::http::header::{
     ACCEPT, ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_MAX_AGE, USER_AGENT, VIA,
 };
-use axum::http::{HeaderMap, Request};
+use axum::http::{HeaderMap, HeaderValue, Request};
 use axum::response::{IntoResponse, Response};
 use basin_api::wire::{Encoded, EventJson, ProofJson, ScaledEventJson, WITH_REPORTS};
 use basin_archive::{Archive, Keyed, ReportCursor, now_ms};
@@ -34,15 +34,19 @@ use bytes::Bytes;
 use futures_util::stream::{self, Stream, StreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{broadcast, watch};
+use tokio::time::Instant;
 
 use super::Api;
 use super::answer::{Answer, Cache, Params, Reach, Refusal, parse_number};
+use super::deferring::{FIRST_TRY, ONLY_IF_CURRENT, may_trail, with_gaps_if};
 use super::outcomes::fetch;
 use super::queues::{Kind, Queue};
 
 pub const EVENT_STREAM: &str = "text/event-stream";
 /// How long after its deadline an epoch is sent as `unknown`. The promise is 1 s.
 const UNKNOWN_AFTER_MS: u64 = 750;
+/// A stream that wakes so much later than it meant to may have been paused, with news unread.
+const PAUSED_AFTER: Duration = Duration::from_millis(250);
 /// The most events in one write, when a subscriber is behind.
 const BATCH_EPOCHS: u64 = 16;
 /// A follower asks for the outcomes of older ones.
@@ -101,10 +105,13 @@ pub async fn of_reach(
             cursor.next = last + 1;
         }
     }
+    cursor.demand = headers.get(ONLY_IF_CURRENT).cloned();
+    let has_gaps = may_trail(&headers, &cursor.archive, cursor.first_awaited())
+        || cursor.is_a_first_try() && cursor.would_say_unknown();
     // Those that it holds already go in one piece, which counts against the uplink.
     let held = cursor.report_events().concat();
     cursor.ready.extend((!held.is_empty()).then(|| held.into()));
-    Ok(respond(cursor.into_stream()))
+    Ok(with_gaps_if(has_gaps, respond(cursor.into_stream())))
 }
 
 /// A browser asks this before it lets a page of another origin send `Last-Event-ID`.
@@ -180,6 +187,8 @@ struct Cursor {
     /// What goes out next. Each live report is a piece of its own, so small that it waits for no turn.
     ready: VecDeque<Bytes>,
     replays: Arc<Queue>,
+    /// That of a cache, which has another relay to ask.
+    demand: Option<HeaderValue>,
 }
 
 /// What a follower has been sent.
@@ -210,6 +219,7 @@ impl Cursor {
             reports,
             ready,
             replays,
+            demand: None,
         };
         cursor.next = cursor.first_awaited();
         cursor.overdue = cursor.next;
@@ -236,13 +246,33 @@ impl Cursor {
                 }
                 if cursor.ready.is_empty() {
                     let wait = cursor.wait(cursor.archive.keyed().is_some());
-                    tokio::time::timeout(wait, cursor.news()).await.ok();
+                    let wake_at = Instant::now() + wait;
+                    tokio::time::timeout_at(wake_at, cursor.news()).await.ok();
+                    if cursor.must_give_way(wake_at.elapsed() > PAUSED_AFTER) {
+                        return None;
+                    }
                 } else {
                     // A busy stream must leave room for other clients.
                     tokio::task::coop::consume_budget().await;
                 }
             }
         })
+    }
+
+    /// Whether a cache's stream would now say `unknown` only because this relay was paused, or is cut off.
+    fn must_give_way(&self, was_paused: bool) -> bool {
+        let is_cut_off = || self.is_a_first_try() && self.archive.status().is_cut_off;
+        self.demand.is_some() && (was_paused || is_cut_off()) && self.would_say_unknown()
+    }
+
+    fn is_a_first_try(&self) -> bool {
+        self.demand.as_ref().is_some_and(|it| it == FIRST_TRY)
+    }
+
+    fn would_say_unknown(&self) -> bool {
+        let Some(earliest) = self.archive.earliest_epoch() else { return false };
+        let overdue = self.next.max(earliest)..=self.first_awaited().saturating_sub(1);
+        !overdue.is_empty() && self.archive.newest_gap(overdue).is_some()
     }
 
     /// Makes a batch of old events ready.
