@@ -23,11 +23,6 @@ class ReportsLost(Exception):
     """A client was given a reading, and no server has the reports that bound it."""
 
 
-ONLY_IN_MEMORY = pytest.mark.xfail(
-    strict=True, raises=ReportsLost, reason="a witness writes reports later, and never syncs them"
-)
-
-
 @pytest.fixture
 def basin(tmp_path: Path) -> Iterator[SmallBasin]:
     with small_basin(tmp_path, witnesses=5, period_ms=1000, delta_ms=60) as basin:
@@ -79,14 +74,12 @@ def test_witnesses_that_crash_later_keep_a_readings_reports(basin: SmallBasin) -
     stop_the_witnesses(basin, signal.SIGKILL, after_s=2.5)
 
 
-@ONLY_IN_MEMORY
 @pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGTERM], ids=lambda it: it.name)
-def test_known_issue_witnesses_that_stop_keep_a_readings_reports(basin: SmallBasin, how) -> None:
+def test_witnesses_that_stop_keep_a_readings_reports(basin: SmallBasin, how) -> None:
     stop_the_witnesses(basin, how, after_s=0)
 
 
-@ONLY_IN_MEMORY
-def test_known_issue_witnesses_that_lose_power_keep_the_reports(
+def test_witnesses_that_lose_power_keep_the_reports(
     basin: SmallBasin, tmp_path: Path
 ) -> None:
     with powered(basin, tmp_path, CARD_SIZE) as power:

@@ -35,18 +35,27 @@ impl Archive {
         let Some(turn) = self.open_turn() else {
             return self.keep_published_vouchers();
         };
-        // No reading waits for a sync of its reports at a crowded relay, so that is done here.
-        let must_sync = self.is_crowded() && !self.has_spare_reports();
-        let saved = if must_sync { self.sync_reports() } else { self.save_reports() };
+        let saved =
+            if self.must_sync_in_turn() { self.sync_reports() } else { self.save_reports() };
         saved.inspect(|()| self.crowding().turn.store(turn, Relaxed))
+    }
+
+    /// No reading waits for a sync of the reports' files at a witness or a crowded relay, so each turn has one.
+    pub(crate) fn must_sync_in_turn(&self) -> bool {
+        (self.is_crowded() || self.has_spare_reports())
+            && self.crowding().turn.load(Relaxed) != self.turn()
     }
 
     /// `None` if the disk is crowded, and the reach has had its present turn.
     pub(crate) fn open_turn(&self) -> Option<u64> {
+        Some(self.turn())
+            .filter(|it| !self.is_crowded() || self.crowding().turn.load(Relaxed) != *it)
+    }
+
+    fn turn(&self) -> u64 {
         // The clock's turn saves the last reports before a silence. Theirs comes though the clock stands still.
         let newest = self.recent_report_counts().pop_last().map_or(0, |it| it.0);
         let turn_of = |epoch| (epoch + u64::from(self.reach().0)) / REPORT_EPOCHS_IN_A_TURN;
-        let turn = turn_of(self.schedule().epoch_at(now_ms())) + turn_of(newest);
-        (!self.is_crowded() || self.crowding().turn.load(Relaxed) != turn).then_some(turn)
+        turn_of(self.schedule().epoch_at(now_ms())) + turn_of(newest)
     }
 }

@@ -15,6 +15,9 @@ In the record, a blackout with both relays running left a signed reading with on
 **Cause.** `save_spare_reports` in `crates/server/src/upkeep.rs` writes once a second, and a stop does not wait for it. Nothing syncs those files. A station keeps nothing of an epoch that is being signed.
 The fix of [bug 1205](bug-1205-power-cut-loses-reports.md) covers only readings that a relay has served.
 
-**Fix to try.** Save and sync the spare reports at a stop. Put an epoch's reports into the commit of its reading, as a crowded relay does, at least while no relay follows the stream.
+**Fix.** Each commit of a witness takes the reports that have come since the last, so they are durable with its lock, before any reading exists. They leave the journal when their file is synced, once in 16 epochs, and a start puts them back.
+That also ends the loss of up to 16 epochs at a crash of a witness of over 256 reaches. [The design](../../disks/spare-reports-in-the-journal.md) has the options and the cost.
 
-**Test.** `interop/test_reports_while_the_relay_is_away.py` has the first three rows as expected failures, and the last as a control.
+**Left.** A report that comes after an epoch's last commit waits for the next commit, or for its file's sync. No reading rests on it.
+
+**Tests.** `interop/test_reports_while_the_relay_is_away.py` has all four rows. `d3_a_crash_costs_no_report_that_came_before_a_commit` and its neighbours in `crates/node/src/store/tests/reports.rs` cover a crowded witness, crashes in a row, a pause, and the journal's bound.

@@ -298,10 +298,8 @@ impl ReportFiles {
         let write = || {
             let start = offset(seats, epoch);
             for run in seated.chunk_by(|(seat, _), (next, _)| seat + 1 == *next) {
-                let mut entries = vec![0; run.len() * ENTRY_BYTES];
-                for (entry, (_, report)) in entries.chunks_mut(ENTRY_BYTES).zip(run) {
-                    encode((epoch, roster.annex.scale), report, entry);
-                }
+                let reports = run.iter().map(|(_, report)| *report);
+                let entries = encode_entries((epoch, roster.annex.scale), reports);
                 write_at(&file, &entries, start + (run[0].0 * ENTRY_BYTES) as u64)?;
             }
             // The length shows that the file has not been cut off.
@@ -429,11 +427,27 @@ fn checksum((epoch, scale): (Epoch, Scale), station: NodeKey, body: &[u8]) -> [u
     hasher.finalize().max(1).to_le_bytes()
 }
 
-fn encode(of: (Epoch, Scale), report: &SignedReport, entry: &mut [u8]) {
+pub(super) fn encode_entries<'a>(
+    of: (Epoch, Scale),
+    reports: impl IntoIterator<Item = &'a SignedReport>,
+) -> Vec<u8> {
+    Vec::from_iter(reports.into_iter().map(|it| encode(of, it))).into_flattened()
+}
+
+/// For entries in any order.
+pub(super) fn decode_entries(epoch: Epoch, roster: &Roster, entries: &[u8]) -> Vec<SignedReport> {
+    let of = (epoch, roster.annex.scale);
+    let find = |key| entries.chunks_exact(ENTRY_BYTES).find_map(|entry| decode(of, key, entry));
+    roster.stations.iter().filter_map(|it| find(it.key)).collect()
+}
+
+fn encode(of: (Epoch, Scale), report: &SignedReport) -> [u8; ENTRY_BYTES] {
+    let mut entry = [0; ENTRY_BYTES];
     let (body, sum) = entry.split_at_mut(BODY_BYTES);
     body[..4].copy_from_slice(&report.level_mm.to_le_bytes());
     body[4..].copy_from_slice(&report.signature.to_bytes());
     sum.copy_from_slice(&checksum(of, report.station, body));
+    entry
 }
 
 fn decode(of: (Epoch, Scale), station: NodeKey, entry: &[u8]) -> Option<SignedReport> {

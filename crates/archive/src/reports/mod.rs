@@ -5,6 +5,7 @@
 
 mod files;
 mod handover;
+mod journaled;
 mod late;
 mod reported;
 mod scale;
@@ -29,6 +30,8 @@ pub const RECENT_REPORT_EPOCHS: u64 = 24;
 #[derive(Default)]
 pub(crate) struct Reports {
     recent: Mutex<BTreeMap<Epoch, Recent>>,
+    /// At a witness. It is locked after `recent`.
+    waiting: Mutex<journaled::Waiting>,
     files: OnceLock<(ReportFiles, Keeper)>,
     /// At a witness: the charter's seats, for which its files are opened.
     spare_seats: OnceLock<usize>,
@@ -66,6 +69,14 @@ struct Recent {
     saved: usize,
     /// And so many of those have been synced.
     synced: usize,
+    /// So many have been given to a witness's journal.
+    journaled: usize,
+}
+
+impl Recent {
+    fn is_unsynced(&self) -> bool {
+        self.synced < self.reports.len()
+    }
 }
 
 impl Archive {
@@ -100,17 +111,14 @@ impl Archive {
         let saved = if is_known || !self.is_a_relays() { Vec::new() } else { self.reports(epoch) };
         let mut recent = lock(&held.recent);
         // By distance, since a clock that was far ahead may have come back.
-        recent.retain(|other, _| other.abs_diff(epoch) <= RECENT_REPORT_EPOCHS);
+        let dropped =
+            recent.extract_if(.., |other, _| other.abs_diff(epoch) > RECENT_REPORT_EPOCHS);
+        self.keep_if_unsynced(dropped.collect());
         let entry = recent.entry(epoch).or_default();
         if entry.scale != scale {
             *entry = Recent { scale, ..Recent::default() };
         }
-        let reports = &mut entry.reports;
-        for report in saved.iter().chain(news) {
-            if reports.iter().all(|it| it.station != report.station) {
-                reports.push(*report);
-            }
-        }
+        add_the_first_of_each(&mut entry.reports, saved.iter().chain(news));
         drop(recent);
         self.note_gains([epoch]);
         held.arrivals.send_replace(());
@@ -141,6 +149,8 @@ impl Archive {
         place.is_some_and(|(files, voucher)| !files.vouchers.has(&voucher))
             || self.lacks_its_report_files()
             || !held.late.is_saved()
+            || self.can_save_waiting_reports()
+            || self.must_sync_in_turn() && lock(&held.recent).values().any(Recent::is_unsynced)
             || self.open_turn().is_some()
                 && lock(&held.recent).values().any(|it| it.saved < it.reports.len())
     }
@@ -186,7 +196,7 @@ impl Archive {
     /// How many reports it holds of each of the newest epochs, unless they would all outlast a power cut.
     pub fn unsynced_report_counts(&self) -> BTreeMap<Epoch, usize> {
         let recent = lock(&self.held_reports().recent);
-        let unsynced = recent.iter().filter(|(_, it)| it.synced < it.reports.len());
+        let unsynced = recent.iter().filter(|(_, it)| it.is_unsynced());
         unsynced.map(|(epoch, it)| (*epoch, it.reports.len())).collect()
     }
 
@@ -255,7 +265,11 @@ impl Archive {
         let scale = self.scale_at(epoch);
         let on_scale = |it: &Recent| (it.scale == scale).then(|| it.reports.clone());
         let recent = lock(&self.held_reports().recent).get(&epoch).and_then(on_scale);
-        recent.map_or_else(|| self.saved_reports(epoch), Ok)
+        // Before the files, to which they may be moving.
+        let waiting = self.waiting_reports(epoch);
+        let mut reports = recent.map_or_else(|| self.saved_reports(epoch), Ok)?;
+        add_the_first_of_each(&mut reports, &waiting);
+        Ok(reports)
     }
 
     /// Only those that are in the files.
@@ -288,6 +302,17 @@ impl Archive {
     pub fn voucher_at(&self, epoch: Epoch) -> Option<Arc<SignedVoucher>> {
         let newest = self.voucher().filter(|it| it.voucher.from_epoch <= epoch);
         newest.or_else(|| self.report_files()?.vouchers.at(&self.keyed()?.key, epoch))
+    }
+}
+
+fn add_the_first_of_each<'a>(
+    reports: &mut Vec<SignedReport>,
+    more: impl IntoIterator<Item = &'a SignedReport>,
+) {
+    for report in more {
+        if reports.iter().all(|it| it.station != report.station) {
+            reports.push(*report);
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! No other copy of a report may exist, so neither its age nor a full disk deletes it. Only the signed
 //! receipts of all relays do, and the witness asks for those itself. The server writes the files on the side.
-//! They are not synced, since each of the witnesses has them.
+//! Until they are synced, the witness's journal holds the newest reports too.
 
 use std::collections::BTreeSet;
 
@@ -48,7 +48,7 @@ impl Archive {
     pub fn save_spare_reports(&self) -> Result<(), StoreError> {
         self.open_spare_reports()?;
         let late = self.report_files().map_or(Ok(()), |files| self.save_late_reports(files));
-        self.save_reports_in_turn().and(late)
+        self.save_waiting_reports().and(self.save_reports_in_turn()).and(late)
     }
 
     /// Age counts from the newest outcome or the clock, whichever is earlier.

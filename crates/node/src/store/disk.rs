@@ -5,7 +5,7 @@
 //!
 //! A new outcome takes no sync of the archive, and nor does its proof of `missed`. They share the journal's,
 //! under labels that the machine never sees, and stay there until the archive is next synced. A start puts
-//! them back (D3).
+//! them back (D3). The same holds for a witness's spare reports.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -22,6 +22,7 @@ use basin_reading::{Epoch, GroupKey, Outcome, Roster, SignedPage};
 use bytes::Bytes;
 use zeroize::Zeroizing;
 
+use super::reports::JournaledReports;
 use super::{Saved, Store};
 use crate::keys;
 
@@ -72,6 +73,7 @@ pub struct Disk {
     epochs: BTreeSet<Epoch>,
     /// The labels of those outcomes and of their proofs.
     labels: Vec<Label>,
+    reports: JournaledReports,
 }
 
 /// What the archive may serve once the journal is synced.
@@ -100,16 +102,18 @@ impl Disk {
         let runs = load(saved, PROOF_PREFIX)
             .map(|(run, proof): (RangeInclusive<Epoch>, Vec<u8>)| (run, proof.into()));
         archive.record_unsynced(runs.collect(), &outcomes).context(CANNOT_RECORD)?;
+        let reports = JournaledReports::restore(saved, &archive);
         archive.note_the_journal_read();
         let is_own = |Label(label): &Label| {
             [READING_PREFIX, MISS_PREFIX, PROOF_PREFIX].iter().any(|it| label.starts_with(it))
         };
         let labels = saved.extract_if(.., |label, _| is_own(label)).map(|it| it.0).collect();
-        Ok(Self { store, archive, pin_path, epochs, labels })
+        Ok(Self { store, archive, pin_path, epochs, labels, reports })
     }
 
     /// Returns once the writes are durable, but for plain erasures, which share the next commit's sync.
     pub fn commit(&mut self, writes: &[Write]) -> Result<()> {
+        self.reports.update(&mut self.store.state, &self.archive);
         let (mut news, mut is_its_turn) = (Journaled::default(), false);
         for run in writes.chunk_by(|a, b| a.is_for_the_archive() && b.is_for_the_archive()) {
             match run {

@@ -9,6 +9,7 @@ mod journal;
 mod mark;
 mod parts;
 mod recorder;
+mod reports;
 mod secrets;
 mod shared;
 mod spares;

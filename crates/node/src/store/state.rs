@@ -29,6 +29,8 @@ pub struct State {
     /// Some change must be durable after the next [`State::sync`].
     needs_sync: bool,
     pub most_section_bytes: usize,
+    /// So much will soon be erased again, and is not worth the sync of a fold.
+    pub passing_bytes: usize,
 }
 
 impl State {
@@ -48,8 +50,13 @@ impl State {
                 values.remove(&label);
             }
         }
-        let mut state =
-            Self { journal, section, needs_sync: false, most_section_bytes: MAX_SECTION_BYTES };
+        let mut state = Self {
+            journal,
+            section,
+            needs_sync: false,
+            most_section_bytes: MAX_SECTION_BYTES,
+            passing_bytes: 0,
+        };
         // Otherwise the journal is as it was last synced, and a start need write nothing.
         if !state.section.as_ref().is_some_and(|it| it.is_confirmed) {
             files::sync_parent(dir)?;
@@ -83,8 +90,9 @@ impl State {
         let changes = self.journal.changes().iter();
         let sizes =
             changes.map(|(label, value)| label.0.len() + value.as_ref().map_or(0, Vec::len));
+        let lasting_bytes = sizes.sum::<usize>().saturating_sub(self.passing_bytes);
         match &mut self.section {
-            Some(section) if sizes.sum::<usize>() <= self.most_section_bytes => section.commit(),
+            Some(section) if lasting_bytes <= self.most_section_bytes => section.commit(),
             _ => self.fold(),
         }
     }

@@ -1,3 +1,4 @@
+mod reports;
 mod sharing;
 
 use std::fs::{self, File};
