@@ -24,6 +24,7 @@ mod copies;
 mod daemon;
 mod disk;
 mod door;
+mod editions;
 pub mod export;
 mod follow;
 pub mod in_order;

@@ -36,6 +36,8 @@ struct Newest {
 pub struct Notice {
     /// It changes whenever the witness's log of late reports may have changed.
     pub late_log: (u64, u64),
+    /// It changes whenever the server may have gained old reports of any reach.
+    pub reports_edition: (u64, u32),
     pub has_restored: bool,
     /// It has just said that it knows no key of the reach.
     pub is_keyless: bool,
@@ -57,11 +59,17 @@ impl Notices {
             }
             newest.good_until = Some(Instant::now() + FRESH);
         }
-        let NoticesJson { since_ms, reaches } = newest.answer.as_ref()?;
+        let NoticesJson { since_ms, reports_edition, reaches } = newest.answer.as_ref()?;
         let NoticeJson { late_reports, has_restored, is_keyless } =
             reaches.get(&reach.to_string()).copied().unwrap_or_default();
         let is_keyless = is_keyless && !newest.is_stale;
-        Some(Notice { late_log: (*since_ms, late_reports), has_restored, is_keyless })
+        let reports_edition = (*since_ms, *reports_edition);
+        Some(Notice {
+            late_log: (*since_ms, late_reports),
+            reports_edition,
+            has_restored,
+            is_keyless,
+        })
     }
 }
 

@@ -11,11 +11,12 @@ use basin_archive::{Finding, RECENT_REPORT_EPOCHS, ReportFiles, SPARE_REPORT_EPO
 use basin_protocol::voucher::seats_a_station;
 use basin_reading::{Bracket, Epoch, Roster};
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::ReportRetention;
 use crate::copies::Progress;
 use crate::door::Untaken;
+use crate::editions::Editions;
 use crate::notices::next_beat;
 use crate::reach::{Reach, lock};
 use crate::reports::fetch;
@@ -117,7 +118,7 @@ async fn first_epoch(reach: &Reach) -> Epoch {
 }
 
 /// Asks a source once for each epoch that lacks some reports here, when its age in epochs is in this range.
-/// It never returns.
+/// It begins again when the source has another edition of its reports. It never returns.
 pub async fn fill(reach: &Arc<Reach>, source: &str, ages: Range<u64>, turns: Option<&Semaphore>) {
     let period = Duration::from_millis(reach.archive.schedule().period_ms);
     let (mut next, mut known) = (0, reach.newest_roster());
@@ -129,6 +130,12 @@ pub async fn fill(reach: &Arc<Reach>, source: &str, ages: Range<u64>, turns: Opt
     let mut put_off = BTreeMap::<Epoch, Range<Epoch>>::new();
     // The source has been asked whether it has the files up to this epoch.
     let mut listed_until = 0;
+    let edition = async || {
+        // A witness's newest epochs are asked for again anyway, once they are older.
+        let notice = (ages.end > RECENT_REPORT_EPOCHS).then(|| reach.notice_from(source))?;
+        Some(notice.await?.reports_edition)
+    };
+    let mut editions = Editions::new(edition().await, Instant::now());
     loop {
         reach.parked.wait_for(source).await;
         let open = reach.archive.open_epoch();
@@ -169,6 +176,9 @@ pub async fn fill(reach: &Arc<Reach>, source: &str, ages: Range<u64>, turns: Opt
                     rest(reach, source, &why).await;
                 }
                 sleep(period.saturating_mul(RECENT_REPORT_EPOCHS as u32 / 4)).await;
+                if editions.must_begin_again(edition().await, Instant::now()) {
+                    (next, listed_until) = (0, 0);
+                }
             }
             // One file must not hold up the later ones.
             Err(Untaken::Store(why)) => {
@@ -238,8 +248,12 @@ async fn fill_until_it_fails(
 /// Takes over a peer's findings of floods, and copies its reports that are too old for [`fill`], unless the
 /// rule would delete them here. It never returns.
 pub async fn copy_floods(reach: Arc<Reach>, peer: String, rule: ReportRetention) {
-    let mut done = BTreeSet::new();
+    let (mut done, mut known) = (BTreeSet::new(), None);
     loop {
+        let edition = reach.notice_from(&peer).await.map(|it| it.reports_edition);
+        if std::mem::replace(&mut known, edition) != edition {
+            done.clear();
+        }
         match copy_listed(&reach, &peer, &rule, &mut done).await {
             Ok(()) => sleep(LIST_EVERY).await,
             Err(why) => rest(&reach, &peer, &why).await,

@@ -36,6 +36,9 @@ fn require_its_files(archive: &Archive) -> Result<(), Refusal> {
     if archive.roster_at(Epoch::MAX).is_none() {
         return Err(Refusal::unavailable("this server has yet to read its rosters"));
     }
+    if archive.awaits_the_journal().is_some() {
+        return Err(Refusal::unavailable("this server has yet to read its newest reports"));
+    }
     if archive.lacks_its_report_files() {
         return Err(Refusal::unavailable("this server cannot open its reports: ask another"));
     }
@@ -214,7 +217,9 @@ pub async fn notices(State(api): State<Arc<Api>>) -> Answer {
         (notice != NoticeJson::default()).then(|| (archive.reach().to_string(), notice))
     };
     let reaches = api.archives.values().filter_map(of_reach).collect();
-    Ok(Cache::Never.on(Json(NoticesJson { since_ms: api.since_ms, reaches })))
+    let files = api.archives.values().filter_map(Archive::report_files);
+    let reports_edition = files.fold(0, |all, it| all ^ it.edition() as u32);
+    Ok(Cache::Never.on(Json(NoticesJson { since_ms: api.since_ms, reports_edition, reaches })))
 }
 
 /// A witness's log of the reports that stations have sent after an outage.

@@ -34,6 +34,9 @@ pub struct LateReportsJson {
 pub struct NoticesJson {
     /// When the server began. Anything may have changed before that.
     pub since_ms: u64,
+    /// It changes with the edition of any reach's reports.
+    #[serde(default)]
+    pub reports_edition: u32,
     pub reaches: BTreeMap<String, NoticeJson>,
 }
 

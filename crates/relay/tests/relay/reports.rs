@@ -115,6 +115,31 @@ async fn reports_are_fetched_at_a_start_outlast_a_restart_and_reach_a_peer() {
 }
 
 #[tokio::test]
+async fn a_peer_is_asked_again_once_it_has_a_disk_with_more_reports() {
+    let mut rig = Rig::new(Group::on(Schedule { period_ms: 100, phase_ms: 0 }), 90);
+    rig.start(0..1);
+    let (lost, last) = (rig.first_epoch, rig.group.now() - 2);
+    let [peer_disk, newer_disk] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [peer, newer] = [1, 2].map(|it| Node::keyed(it, &rig.group, rig.first_epoch));
+    for (node, disk, epoch) in [(&peer, &peer_disk, last), (&newer, &newer_disk, lost)] {
+        node.learn(&rig.rosters);
+        node.archive.keep_reports_in(disk.path(), 30).unwrap();
+        node.archive.record_reports(epoch, &doubtful(&rig, epoch)).unwrap();
+    }
+    rig.config.peers = vec![peer.member.http.clone()];
+    let relay = rig.relay();
+    // It asks for the oldest first.
+    until_holding(&relay, last, 27).await;
+    assert!(relay.archive.reports(lost).is_empty());
+
+    let files = peer.archive.report_files().unwrap();
+    std::fs::remove_dir_all(&peer_disk).unwrap();
+    std::fs::rename(&newer_disk, &peer_disk).unwrap();
+    files.list_again().unwrap();
+    until_holding(&relay, lost, 27).await;
+}
+
+#[tokio::test]
 async fn a_newcomers_report_is_served_only_with_a_voucher_that_proves_it() {
     let mut rig = Rig::new(Group::unhurried(), 9);
     let (epoch, leaver) = (rig.group.now() - 1, rig.rosters.charter().stations[0].clone());
