@@ -72,7 +72,7 @@ def test_latest_does_not_go_back(basin, cache) -> None:
     tell_the_first_relay(basin, signal.SIGSTOP)
     get_json(latest)
     tell_the_first_relay(basin, signal.SIGCONT)
-    # The second pause is too short for the relay to count itself cut off, and ends as the cache returns.
+    # The second pause is too short for the relay to notice, and ends as the cache returns to it.
     time.sleep(SHUNNED_S - 1.4)
     tell_the_first_relay(basin, signal.SIGSTOP)
     waking = threading.Timer(0.1, tell_the_first_relay, [basin, signal.SIGCONT])

@@ -51,6 +51,7 @@ def test_known_issue_a_closed_reach_outlasts_its_witnesses_while_no_relay_runs(b
     # Their 404 must not pass for the word that the reach never had this epoch.
     outcome = basin.url(f"/v1/reaches/r02/epochs/{epoch}", "w6")
     assert refusal_at(outcome) == (HTTPStatus.NOT_FOUND, "no_reach")
-    assert refusal_at(basin.url("/v1/reaches/r01/epochs/0", "w6")) == (HTTPStatus.NOT_FOUND, "other")
+    too_early = basin.url("/v1/reaches/r01/epochs/0", "w6")
+    assert refusal_at(too_early) == (HTTPStatus.NOT_FOUND, "other")
     if all(status_of(basin.url(reports, it)) == HTTPStatus.NOT_FOUND for it in newcomers):
         raise Lost
