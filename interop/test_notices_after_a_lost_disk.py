@@ -59,6 +59,5 @@ def test_a_restarted_relay_tells_of_no_further_flood(tmp_path: Path) -> None:
     start_again_after_a_flood(tmp_path, is_emptied=False)
 
 
-@pytest.mark.xfail(strict=True, raises=FalseNotice, reason="readings come before their reports")
-def test_known_issue_an_emptied_relay_tells_of_no_further_flood(tmp_path: Path) -> None:
+def test_an_emptied_relay_tells_of_no_further_flood(tmp_path: Path) -> None:
     start_again_after_a_flood(tmp_path, is_emptied=True)

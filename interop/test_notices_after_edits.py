@@ -63,8 +63,7 @@ def test_a_missed_crest_is_told_though_its_stage_is_raised(valley, told):
     miss_a_crest_under_a_warning(valley, told, 6100)
 
 
-@pytest.mark.xfail(strict=True, raises=UntoldError, reason="its alert passes for a watched one")
-def test_known_issue_a_missed_crest_is_told_though_its_stage_is_lowered(valley, told):
+def test_a_missed_crest_is_told_though_its_stage_is_lowered(valley, told):
     miss_a_crest_under_a_warning(valley, told, 5500)
 
 
@@ -85,8 +84,7 @@ def test_a_new_top_stage_is_told(valley, told):
     rename_a_stage_and_add_one(valley, told, "Disaster")
 
 
-@pytest.mark.xfail(strict=True, raises=UntoldError, reason="its name has been told")
-def test_known_issue_a_new_top_stage_is_told_under_the_old_tops_name(valley, told):
+def test_a_new_top_stage_is_told_under_the_old_tops_name(valley, told):
     rename_a_stage_and_add_one(valley, told, "Major")
 
 
@@ -110,9 +108,8 @@ def test_a_lowered_stage_raises_no_alert_for_a_past_flood(valley, told, status):
     lower_a_stage_after_a_flood(valley, told, changes_the_datum=False, status=status)
 
 
-@pytest.mark.xfail(strict=True, raises=PastAlertError, reason="the old datum's flood seems untold")
 @pytest.mark.parametrize("status", ["Actual", "Exercise"])
-def test_known_issue_a_lowered_stage_raises_no_alert_on_the_datum_before(valley, told, status):
+def test_a_lowered_stage_raises_no_alert_on_the_datum_before(valley, told, status):
     lower_a_stage_after_a_flood(valley, told, changes_the_datum=True, status=status)
 
 
@@ -131,8 +128,7 @@ def test_a_missed_duty_crest_is_told_after_one_change(valley, told, edit, change
     miss_a_duty_crest(valley, told, edit=edit, changes_the_datum=changes_the_datum)
 
 
-@pytest.mark.xfail(strict=True, raises=UntoldError, reason="the former ladder is dropped")
-def test_known_issue_a_missed_duty_crest_is_told_after_an_edit_and_a_new_datum(valley, told):
+def test_a_missed_duty_crest_is_told_after_an_edit_and_a_new_datum(valley, told):
     miss_a_duty_crest(valley, told, edit="hysteresis_mm = 90", changes_the_datum=True)
 
 
@@ -148,8 +144,7 @@ def test_a_missed_crest_is_told_though_its_stage_has_become_public(valley, told)
     miss_a_crest(valley, told, DUTY, PUBLIC)
 
 
-@pytest.mark.xfail(strict=True, raises=UntoldError, reason="neither ladder has the stage")
-def test_known_issue_a_missed_crest_is_told_though_its_stage_has_become_notify_only(valley, told):
+def test_a_missed_crest_is_told_though_its_stage_has_become_notify_only(valley, told):
     miss_a_crest(valley, told, PUBLIC, DUTY)
 
 
@@ -169,8 +164,7 @@ def test_a_stage_that_is_raised_a_little_only_repeats_the_warning(valley, told):
     raise_the_stage_under_a_warning(valley, told, 4200)
 
 
-@pytest.mark.xfail(strict=True, raises=PastAlertError, reason="the past now has several floods")
-def test_known_issue_a_raised_stage_gives_no_all_clear_for_the_past(valley, told):
+def test_a_raised_stage_gives_no_all_clear_for_the_past(valley, told):
     raise_the_stage_under_a_warning(valley, told, 5000)
 
 
@@ -193,8 +187,7 @@ def test_a_flood_is_told_after_a_stage_was_once_too_high(valley, told):
     mend_a_typo_before_a_flood(valley, told, 60_000)
 
 
-@pytest.mark.xfail(strict=True, raises=UntoldError, reason="the river never leaves the low stage")
-def test_known_issue_a_flood_is_told_after_a_stage_was_once_too_low(valley, told):
+def test_a_flood_is_told_after_a_stage_was_once_too_low(valley, told):
     mend_a_typo_before_a_flood(valley, told, 600)
 
 
@@ -214,6 +207,5 @@ def test_an_exercise_with_a_stage_of_its_own_causes_no_real_notice(valley, told)
     go_live_after_an_exercise(valley, told, "Trial")
 
 
-@pytest.mark.xfail(strict=True, raises=FalseNoticeError, reason="the exercise's level holds it")
-def test_known_issue_an_exercise_with_a_lowered_stage_causes_no_real_notice(valley, told):
+def test_an_exercise_with_a_lowered_stage_causes_no_real_notice(valley, told):
     go_live_after_an_exercise(valley, told, "Major")

@@ -33,7 +33,7 @@ pub struct StagesByDatum {
     pub datums: Vec<DatumStages>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatumStages {
     /// `None` is the gauges' own zero.
     pub datum: Option<Datum>,

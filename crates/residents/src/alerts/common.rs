@@ -7,7 +7,9 @@
 //! evidence may come long after later epochs', so the walk notes what each epoch has proved, and goes back to the
 //! earliest one that now proves something else.
 
+use std::borrow::Cow;
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 
 use basin_api::wire::{OutcomeJson, Verdict};
 use basin_archive::Archive;
@@ -16,7 +18,7 @@ use basin_reading::Epoch;
 use super::given::MOST_REFERENCES;
 use super::message::{Alert, EXPIRE_MS, RENEW_MS, Settings};
 use crate::Place;
-use crate::course::{Course, is_calm, is_flood};
+use crate::course::{Course, is_calm, is_flood, next_stage};
 use crate::evidence::Evidence;
 use crate::notices::Teller;
 
@@ -44,6 +46,29 @@ pub struct Common {
     bearings: VecDeque<(Epoch, Bearing)>,
     /// Oldest first, and ever sparser with age.
     waypoints: Vec<Waypoint>,
+    /// The settings came into force at this time. What they make of earlier readings is no news to the agency.
+    since_ms: u64,
+    /// If a stage stood at that time, a warning by the first reading since then that proves the stage by itself.
+    confirmation: Option<Alert>,
+}
+
+/// A change of the public stage, of which the agency must hear.
+pub struct Change<'a> {
+    pub alert: Cow<'a, Alert>,
+    /// It leads on from a stage that stood before its settings were in force, and may be no change to the agency.
+    pub is_first: bool,
+    /// When its settings or its datum gave way to others.
+    pub until_ms: u64,
+}
+
+impl Change<'_> {
+    pub fn into_owned(self) -> Change<'static> {
+        Change { alert: Cow::Owned(self.alert.into_owned()), ..self }
+    }
+
+    pub fn borrowed(&self) -> Change<'_> {
+        Change { alert: Cow::Borrowed(&self.alert), ..*self }
+    }
 }
 
 /// All that the walk takes from an epoch, but for the numbers that a message quotes. Reports that merely narrow a
@@ -101,10 +126,15 @@ struct Waypoint {
 }
 
 impl Common {
-    /// Begins at the last calm reading up to this epoch at which every earlier message has expired, since no
-    /// later message names those.
-    pub fn from_before(settings: &Settings, archive: &Archive, epoch: Epoch) -> Self {
-        let start = settings.place.stage_epochs(archive).start;
+    /// Begins at the last calm reading among these epochs at which every earlier message has expired, since no
+    /// later message names those. The epochs begin with the datum.
+    pub fn from_before(
+        settings: &Settings,
+        archive: &Archive,
+        epochs: RangeInclusive<Epoch>,
+        since_ms: u64,
+    ) -> Self {
+        let (start, epoch) = epochs.into_inner();
         let earliest = archive.earliest_epoch().map(|it| it.max(start));
         let first = epoch.saturating_sub(LOOK_BACK_EPOCHS).max(earliest.unwrap_or(start));
         let (place, mut calm, mut newest_calm) = (&settings.place, None, None);
@@ -127,7 +157,7 @@ impl Common {
             }
         }
         let next = calm.map_or(first, |it| it.epoch);
-        Self { next, is_whole: Some(next) == earliest, ..Self::default() }
+        Self { next, is_whole: Some(next) == earliest, since_ms, ..Self::default() }
     }
 
     fn bearing_of(&self, epoch: Epoch) -> Option<Bearing> {
@@ -170,6 +200,7 @@ impl Common {
         let Waypoint { next, course, is_whole, calm_since_ms, gap_ms } = self.waypoints.pop()?;
         self.bearings.retain(|it| it.0 < next);
         self.alerts.retain(|it| it.heading().sent_ms < archive.schedule().tick_ms(next));
+        self.confirmation.take_if(|it| it.reading.epoch >= next);
         Some(Self { next, course, is_whole, calm_since_ms, gap_ms, ..self })
     }
 
@@ -201,8 +232,6 @@ impl Common {
         latest: Evidence,
         mut teller: Option<&mut Teller>,
     ) {
-        let duty_epochs =
-            teller.as_ref().and_then(|it| it.duty()).map_or(0..0, |it| it.stage_epochs(archive));
         for outcome in outcomes(archive, self.next, latest.epoch) {
             let (epoch, duty) = (outcome.epoch, teller.as_ref().and_then(|it| it.duty()));
             if epoch.is_multiple_of(WAYPOINT_EVERY) {
@@ -219,11 +248,10 @@ impl Common {
             } else if bearing.is_lacking {
                 (self.is_whole, self.gap_ms) = (false, Some(outcome.time_ms));
                 self.calm_since_ms = None;
+                teller.iter_mut().for_each(|it| it.note_a_gap());
             }
-            if let Some((teller, reading)) =
-                teller.as_mut().zip(duty.filter(|_| duty_epochs.contains(&epoch)))
-            {
-                teller.observe(reading, archive.schedule().tick_ms(duty_epochs.start));
+            if let Some((teller, reading)) = teller.as_mut().zip(duty.or(public)) {
+                teller.observe(reading);
             }
             self.next = epoch.saturating_add(1);
         }
@@ -233,6 +261,7 @@ impl Common {
         self.renew_until(settings, reading.time_ms.saturating_sub(1));
         let warning = self.warning(settings).map(|it| it.heading().sent_ms);
         let is_due = warning.is_some_and(|sent_ms| sent_ms + RENEW_MS <= reading.time_ms);
+        let is_inherited = self.course.turns().all(|it| it.time_ms < self.since_ms);
         let mut theirs = self.course;
         theirs.observe(&settings.place, reading.if_borne_out());
         let has_turned = self.course.observe(&settings.place, reading);
@@ -242,10 +271,23 @@ impl Common {
         if (has_turned || is_due) && self.is_whole {
             self.write(settings, reading.time_ms, warning.is_some());
         }
+        if is_inherited && !has_turned && reading.time_ms >= self.since_ms {
+            self.confirm(settings, reading);
+        }
         let is_calm = is_calm(&settings.place, reading);
         self.calm_since_ms = is_calm.then(|| self.calm_since_ms.unwrap_or(reading.time_ms));
         let wait_ms = settings.place.all_clear_after_ms();
         self.is_whole |= self.calm_since_ms.is_some_and(|it| it + wait_ms <= reading.time_ms);
+    }
+
+    fn confirm(&mut self, settings: &Settings, reading: Evidence) {
+        let stage = next_stage(&settings.place, None, reading);
+        if self.confirmation.is_none()
+            && self.warning(settings).is_some_and(|it| it.stage.as_ref() == stage)
+        {
+            let alert = settings.write(reading.time_ms.into(), reading, [None, stage], Vec::new());
+            self.confirmation = Some(alert);
+        }
     }
 
     /// Silence is no all clear, so a warning is renewed on the last reading, however old.
@@ -257,12 +299,18 @@ impl Common {
         }
     }
 
-    /// The alerts that are no mere renewals, oldest first.
-    pub fn changes(&self) -> impl Iterator<Item = &Alert> {
+    /// The alerts since the settings came into force that are no mere renewals, oldest first.
+    pub fn changes(&self) -> impl Iterator<Item = Change<'_>> {
         let before = [None].into_iter().chain(self.alerts.iter().map(|it| it.stage.as_ref()));
         let is_change =
             |(it, before): &(&Alert, _)| it.begins_a_flood || it.stage.as_ref() != *before;
-        self.alerts.iter().zip(before).filter(is_change).map(|(it, _)| it)
+        let changes = self.alerts.iter().zip(before).filter(is_change).map(|(it, _)| it);
+        let changes = changes.filter(|it| it.reading.time_ms >= self.since_ms);
+        self.confirmation.iter().chain(changes).enumerate().map(|(at, it)| Change {
+            alert: Cow::Borrowed(it),
+            is_first: at == 0 && (self.confirmation.is_some() || !it.begins_a_flood),
+            until_ms: u64::MAX,
+        })
     }
 
     /// The common warning that stands.

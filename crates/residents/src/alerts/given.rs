@@ -13,12 +13,11 @@
 
 use std::collections::VecDeque;
 
-use basin_reading::{Datum, Epoch};
+use basin_reading::Epoch;
 use serde::{Deserialize, Serialize};
 
 use super::common::Common;
 use super::message::{Alert, Dates, Document, EXPIRE_MS, Heading, RENEW_MS, Settings};
-use super::thresholds::Thresholds;
 use crate::AlertStatus::Actual;
 use crate::course::{Course, height, is_still_at};
 use crate::evidence::Evidence;
@@ -38,9 +37,6 @@ pub struct Given {
     pub course: Course,
     /// The digest of the settings, and when they last changed. New stages raise no alert for the past.
     settings: Option<(String, u64)>,
-    /// Those of the settings, and the former ones, which judge the floods that the relay has missed.
-    #[serde(default)]
-    thresholds: Thresholds,
 }
 
 #[derive(Clone, Copy)]
@@ -81,9 +77,7 @@ impl Given {
     pub fn configure(&mut self, settings: &Settings, now_ms: u64) {
         let digest = settings.digest();
         let since = |(old, since_ms)| if old == digest { now_ms.min(since_ms) } else { now_ms };
-        let has_changed = self.settings.as_ref().is_some_and(|it| it.0 != digest);
         let since_ms = self.settings.take().map_or(0, since);
-        self.thresholds.configure(settings, since_ms, has_changed, self.alerts.back());
         self.settings = Some((digest, since_ms));
     }
 
@@ -121,29 +115,9 @@ impl Given {
         self.alerts.back().filter(|it| it.is_warning())
     }
 
-    /// The stages of a new datum were due from its first reading, though the relay only took them at `new_datum_ms`.
-    pub(super) fn was_ever_due(&self, common: &Alert, new_datum_ms: Option<u64>) -> bool {
-        let due_ms = common.heading().sent_ms.max(new_datum_ms.unwrap_or(0));
+    fn was_ever_due(&self, common: &Alert) -> bool {
+        let due_ms = common.heading().sent_ms;
         self.settings.as_ref().is_none_or(|(_, since_ms)| due_ms >= *since_ms)
-            || self.thresholds.were_passed_by(common)
-    }
-
-    /// The common changes of stage that were due.
-    pub(super) fn due_changes<'a>(
-        &self,
-        common: &'a Common,
-        new_datum_ms: Option<u64>,
-    ) -> impl Iterator<Item = &'a Alert> {
-        changes_from(common, move |it| self.was_ever_due(it, new_datum_ms))
-    }
-
-    /// The same for the changes on an earlier datum.
-    pub(super) fn due_changes_on<'a>(
-        &self,
-        datum: &Option<Datum>,
-        common: &'a Common,
-    ) -> impl Iterator<Item = &'a Alert> {
-        changes_from(common, move |it| self.thresholds.were_passed_on(datum, it))
     }
 
     /// Where the common alerts that lead on from the last message begin.
@@ -158,7 +132,7 @@ impl Given {
         let begins_a_later_flood = |it: &Alert| {
             it.begins_a_flood
                 && Some(it.reading.time_ms) > last_ms
-                && self.was_ever_due(it, None)
+                && self.was_ever_due(it)
                 && ends_each_all_clear(it)
         };
         let first = match self.warning() {
@@ -285,7 +259,7 @@ impl Given {
         theirs.is_some_and(|theirs| {
             let names_it = |it: &Alert| it.is(theirs) || it.references.contains(theirs.heading());
             theirs.is_unexpired(at.now_ms)
-                && self.was_ever_due(theirs, None)
+                && self.was_ever_due(theirs)
                 && common.course.latest.map(|it| it.time_ms)
                     == self.course.latest.map(|it| it.time_ms)
                 && !self.alerts.iter().any(names_it)
@@ -315,15 +289,6 @@ impl Given {
         all.dedup();
         all.into_iter().cloned().collect()
     }
-}
-
-/// The changes of stage that are due. Once a flood is, so is the rest of it.
-fn changes_from(common: &Common, was_due: impl Fn(&Alert) -> bool) -> impl Iterator<Item = &Alert> {
-    let mut is_due = false;
-    common.changes().filter(move |it| {
-        is_due = is_due && !it.begins_a_flood || was_due(it);
-        is_due
-    })
 }
 
 fn severity(stage: Option<&Stage>) -> Option<Severity> {

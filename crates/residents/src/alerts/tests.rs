@@ -7,6 +7,7 @@ mod language;
 mod late;
 mod notices;
 mod random;
+mod random_edits;
 mod served;
 mod settings;
 mod waiting;

@@ -7,13 +7,16 @@ use basin_api::wire::OutcomeJson;
 use basin_archive::{Archive, Gains, RECENT_REPORT_EPOCHS};
 use basin_reading::Epoch;
 
-use super::common::{Common, LOOK_BACK_EPOCHS, outcomes};
-use super::earlier::walk_earlier_datums;
+use super::common::{Change, Common, LOOK_BACK_EPOCHS, outcomes};
 use super::given::{Given, Moment};
-use super::message::{Alert, EXPIRE_MS, Settings};
+use super::message::{EXPIRE_MS, Settings};
+use super::past::{first_epoch_from, walk_the_past};
 use super::peers::Heard;
 use crate::evidence::Evidence;
 use crate::notices::Teller;
+use crate::notices::editions::Edition;
+use crate::notices::notice::Subject;
+use crate::notices::teller::Ledger;
 use crate::stale_after_ms;
 
 /// How long a reading waits for earlier epochs, or for reports, that the relay is still fetching.
@@ -35,8 +38,8 @@ pub struct Watcher {
     settings: Settings,
     archive: Archive,
     common: Option<Common>,
-    /// The alerts that changed the stage on earlier datums, of which the agency may not have heard.
-    earlier: Vec<Alert>,
+    /// The changes of stage by earlier settings or on earlier datums, of which the agency may not have heard.
+    past: Vec<Change<'static>>,
     gains: Gains,
     /// The earliest epoch that has come to prove something else since `common` passed it.
     changed: Option<Epoch>,
@@ -64,7 +67,7 @@ impl Watcher {
             changed: None,
             archive,
             common,
-            earlier: Vec::new(),
+            past: Vec::new(),
             waiting_since_ms,
             derived_ms: 0,
             news_ms: 0,
@@ -73,6 +76,21 @@ impl Watcher {
             bracket: None,
             hears_reports: false,
         }
+    }
+
+    /// Has it tell the agency too. Settings that are new to the ledger bear on no reading that is here already.
+    pub fn tell(&mut self, subject: Subject, ledger: Ledger, now_ms: u64) {
+        let newest = self.archive.newest(0..=Epoch::MAX);
+        let now_ms = now_ms.max(newest.map_or(0, |it| self.archive.schedule().tick_ms(it) + 1));
+        let edition = Edition::new(&self.settings, &subject.place);
+        self.teller = Some(Teller::new(subject, edition, ledger, now_ms));
+    }
+
+    /// The first epoch that the present settings judge for the agency, on the present datum.
+    fn end_of_the_past(&self) -> Epoch {
+        let Some(teller) = &self.teller else { return 0 };
+        let first = first_epoch_from(&self.archive, teller.editions().since_ms());
+        first.max(self.settings.place.stage_epochs(&self.archive).start)
     }
 
     /// An epoch's bracket waits for the deadline, since a signed level may still come, and more reports.
@@ -128,32 +146,38 @@ impl Watcher {
         self.changed = self.changed.into_iter().chain(self.common.as_ref().and_then(changed)).min();
         self.note_late_evidence(&gains);
         let latest = self.newest_evidence(&gains, clock_ms, uptime_ms);
+        // A fresh reading bears the clock out. So settings that are dated later were loaded under a wrong one.
+        if let Some((teller, latest)) = self.teller.as_mut().zip(latest)
+            && latest.time_ms.abs_diff(clock_ms) < stale_after_ms(&self.archive)
+            && teller
+                .redate_to(clock_ms.max(latest.time_ms) + stale_after_ms(&self.archive), clock_ms)
+        {
+            self.common = None;
+        }
         self.judge(latest, clock_ms, uptime_ms);
         if let Some(teller) = &mut self.teller {
             teller.heard_ms = latest.map(|it| it.time_ms);
-            let new_datum_ms = teller.ledger().new_datum_ms;
-            let changes =
-                self.common.iter().flat_map(|it| self.given.due_changes(it, new_datum_ms));
-            teller.note_alerts(
-                &self.given,
-                &Vec::from_iter(self.earlier.iter().chain(changes)),
-                clock_ms,
-            );
+            let past = self.past.iter().map(Change::borrowed);
+            let changes = Vec::from_iter(past.chain(self.common.iter().flat_map(Common::changes)));
+            teller.note_alerts(&self.given, &changes, clock_ms);
         }
     }
 
-    /// The feed has no use for evidence from before its walk, but the agency must hear of a crest in it.
+    /// The feed has no use for evidence from before its walk or its settings, but the agency must hear of a crest in it.
     fn note_late_evidence(&mut self, gains: &BTreeSet<Epoch>) {
+        let end_of_the_past = self.end_of_the_past();
         let (Some(teller), schedule) = (&mut self.teller, self.archive.schedule()) else { return };
         let Some(first) = teller.kept_from_ms().map(|it| schedule.epoch_at(it)) else { return };
-        let is_left_out =
-            |it: &Epoch| self.common.as_ref().is_none_or(|walk| walk.has_left_out(*it));
+        let is_left_out = |it: &Epoch| {
+            *it < end_of_the_past || self.common.as_ref().is_none_or(|walk| walk.has_left_out(*it))
+        };
         let left_out = gains.range(first..).next().copied().filter(is_left_out);
         self.changed = self.changed.into_iter().chain(left_out).min();
         self.changed.inspect(|it| teller.look_back_to(schedule.tick_ms(*it)));
     }
 
     fn judge(&mut self, latest: Option<Evidence>, clock_ms: u64, uptime_ms: u64) {
+        let end_of_the_past = self.end_of_the_past();
         let Self { given, settings, archive, teller, .. } = self;
         // Nothing will ever end the last warning of a closed reach. So no message is dated after the closing.
         let end_ms = archive.closed_from().map_or(u64::MAX, |it| archive.schedule().tick_ms(it));
@@ -214,6 +238,8 @@ impl Watcher {
         self.waiting_since_ms = None;
         if next <= latest.epoch {
             self.news_ms = uptime_ms;
+            let of_the_past = Some(next).filter(|it| *it < end_of_the_past);
+            self.changed = self.changed.into_iter().chain(of_the_past).min();
         }
 
         self.common.take_if(|it| it.has_renewed_too_soon(archive, latest.epoch, now_ms));
@@ -226,18 +252,21 @@ impl Watcher {
             self.common = self
                 .common
                 .take()
-                .filter(|_| epoch >= from)
+                .filter(|_| epoch >= from.max(end_of_the_past))
                 .and_then(|it| it.back_to(epoch, archive));
             self.derived_ms = uptime_ms;
         }
         let common = self.common.get_or_insert_with(|| {
             (self.derived_ms, self.changed) = (uptime_ms, None);
+            let since_ms = teller.as_ref().map_or(0, |it| it.editions().since_ms());
             if let Some(teller) = teller {
-                self.earlier = walk_earlier_datums(settings, archive, from, given, teller);
+                self.past =
+                    walk_the_past(archive, from..end_of_the_past.min(latest.epoch + 1), teller);
             }
-            Common::from_before(settings, archive, from)
+            Common::from_before(settings, archive, epochs.start..=from, since_ms)
         });
         common.read_up_to(settings, archive, latest, teller.as_mut());
+        teller.iter_mut().for_each(Teller::judge_the_opening);
         // While readings come they date the renewals, so that the relays' clocks need not agree.
         let is_silent = uptime_ms > self.news_ms + stale_ms && !has_closed;
         if !is_silent {

@@ -4,9 +4,11 @@
 //! arrives from every relay: its `id` is the same each time. Each reach has its own queue, which keeps its
 //! notices in order. Neither the receiver nor the disk can hold up the feed or one another.
 
+pub mod editions;
 pub mod notice;
 pub mod outbox;
 pub mod queue;
+mod stages;
 pub mod teller;
 
 use std::fs;

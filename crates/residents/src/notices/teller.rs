@@ -3,17 +3,17 @@
 //! It has no place of its own among the epochs. The feed's watcher shows it each reading as it derives the course,
 //! and shows them again from any epoch that has gained evidence. The [`Ledger`] keeps a notice from being made twice.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use basin_reading::Datum;
 use serde::{Deserialize, Serialize};
 
+use super::editions::{Edition, Editions};
 use super::notice::{Kind, Notice, Subject};
-use crate::alerts::{Alert, EXPIRE_MS, Given, RENEW_MS};
-use crate::course::{height, is_still_at, next_stage};
+use super::stages::Turns;
+use crate::alerts::{Alert, Change, EXPIRE_MS, Given, RENEW_MS};
+use crate::course::height;
 use crate::evidence::Evidence;
-use crate::{AlertStatus, Place, Stage, words};
+use crate::{AlertStatus, Place};
 
 /// Evidence that comes so late still causes notices.
 const REMEMBERED_MS: u64 = 14 * 86_400_000;
@@ -24,89 +24,33 @@ const REMEMBERED_MS: u64 = 14 * 86_400_000;
 pub struct Ledger {
     /// The names of the feed's messages that it has been through.
     seen: Vec<String>,
-    /// The time of each alert's reading, and the level of its stage.
-    alerts: BTreeSet<(u64, Option<i32>)>,
-    /// The notices of the duty officer's stages, by the time of their readings.
-    turns: Vec<Turn>,
+    /// The time of each alert's reading, and what it said.
+    told: BTreeSet<(u64, Said)>,
+    duty: Turns,
     /// The readings before this time are done with. After an absence, the course is derived from here.
     judged_ms: Option<u64>,
     /// It holds all that was told of the readings from this time on, so late evidence can take `judged_ms` back here.
     kept_from_ms: Option<u64>,
-    ladder: Option<Ladder>,
-    /// When the relay went over to the stages of the present datum.
-    pub new_datum_ms: Option<u64>,
-    /// The time of the first reading since the ladder changed. New stages cause no notice for the past.
-    ladder_from_ms: Option<u64>,
-    /// The ladder before that, and the time from which it judges the readings that the relay has missed.
-    former: Option<(Ladder, u64)>,
+    editions: Editions,
     /// Only data format 10 has this: the name of the duty officer's stage that stands.
     #[serde(skip_serializing)]
     stage: Option<String>,
 }
 
-/// The settings that decide the notices of the duty officer's stages.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Ladder {
-    status: AlertStatus,
-    datum: Option<Datum>,
-    hysteresis_mm: u32,
-    levels_mm: BTreeMap<String, i32>,
-}
+/// The level of a warning's stage, and whether the warning was real. `None` is an all clear.
+type Said = Option<(i32, bool)>;
 
-impl Ladder {
-    /// The place's stage that stands for each of its own, by its own names.
-    ///
-    /// A stage keeps its name or its level. If names have moved along the ladder, the match that keeps the most
-    /// and the lowest levels counts, since a crest goes untold at a level that is lost. The names win a tie.
-    fn successors<'a>(&self, place: &'a Place) -> BTreeMap<&str, &'a Stage> {
-        let matched = |passes: [bool; 2]| {
-            let mut found = BTreeMap::<&str, &Stage>::new();
-            for by_name in passes {
-                for (name, level_mm) in &self.levels_mm {
-                    let fits = |it: &&Stage| {
-                        let is_alike =
-                            if by_name { it.name == *name } else { it.level_mm == *level_mm };
-                        is_alike && found.values().all(|taken| taken.name != it.name)
-                    };
-                    if let Some(stage) = place.stages.iter().find(fits) {
-                        found.entry(name).or_insert(stage);
-                    }
-                }
-            }
-            found
-        };
-        std::cmp::max_by_key(matched([false, true]), matched([true, false]), |found| {
-            (found.len(), Reverse(found.keys().map(|it| self.levels_mm[*it]).min()))
-        })
-    }
-
-    fn applied_to(&self, place: &Place) -> Place {
-        let at_its_level =
-            |(name, it): (&str, &Stage)| Stage { level_mm: self.levels_mm[name], ..it.clone() };
-        let mut stages = Vec::from_iter(self.successors(place).into_iter().map(at_its_level));
-        stages.sort_by_key(|it| it.level_mm);
-        Place { stages, hysteresis_mm: self.hysteresis_mm, ..place.clone() }
-    }
-}
-
-/// It goes by the stages' names, which a new datum keeps.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Turn {
-    time_ms: u64,
-    status: AlertStatus,
-    /// The stage that the notice gave, as it was set then.
-    said: Option<Stage>,
-    /// The reading itself reached that stage, which so stands though the relay may lose the reading.
-    is_proved: bool,
-    /// The stage at that reading, which later evidence may have shown to be another.
-    held: Option<String>,
+fn said(alert: &Alert) -> Said {
+    Some((height(alert.stage.as_ref())?, alert.heading().status == AlertStatus::Actual))
 }
 
 pub struct Teller {
     subject: Subject,
     ledger: Ledger,
-    /// The place by the former ladder, with those of its stages that remain.
-    former_place: Option<Place>,
+    /// The subject's settings came into force at this time.
+    since_ms: u64,
+    /// The last reading before that, if it has just been shown one.
+    opening: Option<Evidence>,
     news: Vec<Notice>,
     /// The time of the newest reading or bracket, on whatever datum.
     pub heard_ms: Option<u64>,
@@ -115,46 +59,28 @@ pub struct Teller {
 }
 
 impl Teller {
-    pub fn new(subject: Subject, mut ledger: Ledger, now_ms: u64) -> Self {
-        let (Subject { place, status }, levels) = (&subject, subject.place.stages.iter());
-        let ladder = Ladder {
-            status: *status,
-            datum: place.datum.clone(),
-            hysteresis_mm: place.hysteresis_mm,
-            levels_mm: levels.map(|it| (it.name.clone(), it.level_mm)).collect(),
-        };
-        match &ledger.ladder {
-            None => ledger.take_over_format_10(&subject, now_ms),
-            Some(old) if *old == ladder => {}
-            // No reading on a new datum has been held against other stages.
-            Some(old) if old.datum != ladder.datum => {
-                (ledger.former, ledger.new_datum_ms) = (None, Some(now_ms))
-            }
-            Some(old) => {
-                // What was told of a stage does not hold for another that has taken its name, and is forgotten below.
-                let successors = old.successors(place);
-                for Turn { said, held, .. } in &mut ledger.turns {
-                    let names = said.iter_mut().map(|it| &mut it.name).chain(held);
-                    for name in names.filter(|it| ladder.levels_mm.contains_key(*it)) {
-                        if successors.get(name.as_str()).is_some_and(|it| it.name != *name) {
-                            name.clear();
-                        }
-                    }
-                }
-                if let Some(from_ms) = ledger.ladder_from_ms.take() {
-                    let untold_ms = ledger.turns.last().map_or(0, |it| it.time_ms + 1);
-                    ledger.former = Some((old.clone(), from_ms.max(untold_ms)));
-                }
-            }
+    pub fn new(subject: Subject, edition: Edition, mut ledger: Ledger, now_ms: u64) -> Self {
+        if ledger.editions.is_empty() {
+            ledger.take_over_format_10(&subject, now_ms);
         }
-        // A stage that the settings have lost is news if it comes back.
-        for turn in &mut ledger.turns {
-            turn.said.take_if(|it| !ladder.levels_mm.contains_key(&it.name));
-            turn.held.take_if(|it| !ladder.levels_mm.contains_key(it));
+        ledger.editions.load(edition, now_ms);
+        let (since_ms, news) = (ledger.editions.since_ms(), Vec::new());
+        Self { subject, ledger, since_ms, opening: None, news, heard_ms: None, looked: None }
+    }
+
+    pub fn editions(&self) -> &Editions {
+        &self.ledger.editions
+    }
+
+    /// If the settings are dated after `bound_ms`, it takes them for loaded now. Returns whether they were.
+    pub fn redate_to(&mut self, bound_ms: u64, now_ms: u64) -> bool {
+        let is_ahead = self.since_ms > bound_ms;
+        if is_ahead {
+            self.ledger.editions.redate_to(now_ms);
+            self.ledger.duty.redate_to(now_ms);
+            self.since_ms = now_ms;
         }
-        ledger.ladder = Some(ladder);
-        let former_place = ledger.former.as_ref().map(|(old, _)| old.applied_to(place));
-        Self { subject, ledger, former_place, news: Vec::new(), heard_ms: None, looked: None }
+        is_ahead
     }
 
     pub fn ledger(&self) -> &Ledger {
@@ -177,7 +103,6 @@ impl Teller {
     /// That time stays half an hour of uptime behind, so that a relay may be stopped while it fills a long gap.
     pub fn look_from_ms(&mut self, latest_ms: u64, uptime_ms: u64) -> u64 {
         let ledger = &mut self.ledger;
-        ledger.ladder_from_ms.get_or_insert(latest_ms);
         let judged_ms = ledger.judged_ms.get_or_insert(latest_ms);
         let kept_from_ms = ledger.kept_from_ms.get_or_insert(*judged_ms);
         let (looked_ms, newest_ms) = *self.looked.get_or_insert((uptime_ms, 0));
@@ -187,9 +112,10 @@ impl Teller {
             *judged_ms = newest_ms.min(window_ms).max(*judged_ms);
             let oldest_ms = latest_ms.saturating_sub(REMEMBERED_MS);
             *kept_from_ms = oldest_ms.min(*judged_ms).max(*kept_from_ms);
-            ledger.alerts.retain(|it| it.0 >= window_ms.min(*kept_from_ms));
-            let done = ledger.turns.partition_point(|it| it.time_ms < *kept_from_ms);
-            ledger.turns.drain(..done.saturating_sub(1));
+            let from_ms = window_ms.min(*kept_from_ms);
+            ledger.told.retain(|it| it.0 >= from_ms);
+            ledger.editions.forget_before(from_ms);
+            ledger.duty.forget_before(*kept_from_ms);
         }
         *judged_ms
     }
@@ -207,111 +133,74 @@ impl Teller {
         }
     }
 
-    /// The places with the public stages and the duty officer's, on each other datum that has stages.
-    pub fn other_datums(&self) -> Vec<[Place; 2]> {
-        let place = &self.subject.place;
-        place.other_datums.iter().map(|it| place.with_only(it.clone()).public_and_duty()).collect()
-    }
-
-    /// Lets `show` give it readings on an earlier datum, which it holds against that datum's stages.
-    pub fn on_another_datum(&mut self, duty: Place, show: impl FnOnce(&mut Self)) {
-        let own = (std::mem::replace(&mut self.subject.place, duty), self.former_place.take());
+    /// Lets `show` give it readings that it judges by other settings, which came into force at `since_ms`.
+    pub fn by_former(&mut self, subject: Subject, since_ms: u64, show: impl FnOnce(&mut Self)) {
+        let own = (std::mem::replace(&mut self.subject, subject), self.since_ms);
+        self.since_ms = since_ms;
         show(self);
-        (self.subject.place, self.former_place) = own;
+        self.judge_the_opening();
+        (self.subject, self.since_ms) = own;
     }
 
-    /// Takes a reading for the duty officer's stages. Those before `datum_from_ms` are on another datum.
-    pub fn observe(&mut self, reading: Evidence, datum_from_ms: u64) {
-        let (Subject { place, status }, ledger) = (&self.subject, &mut self.ledger);
-        if Some(reading.time_ms) < ledger.judged_ms {
-            return;
+    /// Takes a reading for the duty officer's stages.
+    pub fn observe(&mut self, reading: Evidence) {
+        if reading.time_ms < self.since_ms {
+            self.opening = Some(reading);
+        } else {
+            self.judge_the_opening();
+            self.judge(reading, reading.time_ms);
         }
-        let (place, status) = match ledger.former.as_ref().zip(self.former_place.as_ref()) {
-            _ if Some(reading.time_ms) >= ledger.ladder_from_ms => (place, *status),
-            Some(((old, from_ms), place)) if reading.time_ms >= *from_ms => (place, old.status),
-            _ => return,
-        };
-        let named = |name: &String| place.stages.iter().find(|it| it.name == *name);
-        let stage_of = |turn: &Turn| named(&turn.said.as_ref()?.name);
-        // What a test has said is news again when the notices become real.
-        let said_by = |turn: &Turn| stage_of(turn).filter(|_| turn.status == status);
-        let higher = |one, other| std::cmp::max_by_key(one, other, |it| height(*it));
+    }
 
-        let at = ledger.turns.partition_point(|it| it.time_ms < reading.time_ms);
-        let before = ledger.turns[..at].last();
-        let held = before.and_then(|it| named(it.held.as_ref()?));
-        let mut stage = next_stage(place, held, reading);
-        // The river has not fallen below a stage that has been set higher, perhaps by a typing error.
-        if let Some(turn) = before.filter(|it| it.time_ms >= datum_from_ms)
-            && let Some(old) = turn.said.as_ref().filter(|it| turn.held.as_ref() == Some(&it.name))
-            && is_still_at(old, place.hysteresis_mm, reading)
-        {
-            stage = higher(stage, stage_of(turn));
+    /// An epoch is lacking, so the reading before it is not known to be the last before the settings.
+    pub fn note_a_gap(&mut self) {
+        self.opening = None;
+    }
+
+    /// New settings begin with the level at the moment of their loading, since the reach may be silent.
+    pub fn judge_the_opening(&mut self) {
+        if let Some(reading) = self.opening.take() {
+            self.judge(reading, self.since_ms);
         }
-        // It is news if it differs from what was said, or from what later evidence has shown to be so.
-        let said = before.and_then(said_by);
-        let mut said = if said == stage { held } else { said };
-        if let Some(turn) = ledger.turns.get_mut(at).filter(|it| it.time_ms == reading.time_ms) {
-            stage = higher(stage, stage_of(turn).filter(|_| turn.is_proved));
-            turn.held = stage.map(|it| it.name.clone());
-            // A receiver goes by the time, so the next reading puts a notice right, unless this one is a crest.
-            if height(stage) <= height(said).max(height(said_by(turn))) {
-                return;
-            }
-            said = said_by(&ledger.turns.remove(at));
+    }
+
+    fn judge(&mut self, reading: Evidence, time_ms: u64) {
+        if Some(time_ms) >= self.ledger.judged_ms {
+            self.news.extend(self.ledger.duty.take(&self.subject, reading, time_ms));
         }
-        let (way, crossed) = match (stage, said) {
-            (Some(stage), _) if height(Some(stage)) > height(said) => ("reached", stage),
-            (_, Some(said)) if height(stage) < height(Some(said)) => ("fallen below", said),
-            _ => return,
-        };
-        let advice = stage.and_then(|it| it.instruction.as_deref()).unwrap_or_default();
-        let news = format!(
-            "the river has {way} the {} stage of {} m, which is not published. It stood {} at {}. {advice}",
-            crossed.name,
-            words::metres(&crossed.level_mm),
-            words::span(reading.if_borne_out().range_mm().unwrap_or_default()),
-            words::date_and_clock(&reading.time_ms),
-        );
-        // Relays that hold other reports may find another stage in this reading, and must then give another id.
-        let matter =
-            serde_json::json!([self.subject.status, stage.map(|it| (&it.name, it.severity))]);
-        let (time_ms, sum) = (reading.time_ms, crc32fast::hash(matter.to_string().as_bytes()));
-        let name = format!("stage-{time_ms}-{sum:08x}");
-        let notice = self.subject.notice(Kind::Stage, &name, time_ms, stage, news.trim_end());
-        self.news.push(Notice { superseded: at < ledger.turns.len(), ..notice });
-        let (held, is_proved) =
-            (stage.map(|it| it.name.clone()), stage == next_stage(place, None, reading));
-        let turn = Turn { time_ms, status, said: stage.cloned(), is_proved, held };
-        ledger.turns.insert(at, turn);
     }
 
     /// Takes the feed's messages, and the common ones that change the stage. The feed has no room for a crest whose
     /// evidence comes after a later message, but the agency must hear of it.
-    pub fn note_alerts(&mut self, given: &Given, changes: &[&Alert], now_ms: u64) {
+    pub fn note_alerts(&mut self, given: &Given, changes: &[Change], now_ms: u64) {
         let (ledger, subject) = (&mut self.ledger, &self.subject);
         // What had expired before the agency was first told of anything is no news.
         let judged_ms = ledger.judged_ms.unwrap_or(u64::MAX);
         let is_news = |it: &Alert| it.is_unexpired(now_ms) || it.heading().sent_ms >= judged_ms;
-        let key = |it: &Alert| (it.reading.time_ms, height(it.stage.as_ref()));
+        let key = |it: &Alert| (it.reading.time_ms, said(it));
         let names = || given.alerts.iter().map(|it| &it.heading().name);
         if !given.alerts.is_empty() && !names().eq(&ledger.seen) {
             let seen = std::mem::replace(&mut ledger.seen, names().cloned().collect());
             let unseen = given.alerts.iter().filter(|it| !seen.contains(&it.heading().name));
             self.news.extend(unseen.filter(|it| is_news(it)).map(|it| subject.notice_of(it)));
         }
-        ledger.alerts.extend(given.alerts.iter().filter(|it| is_news(it)).map(key));
-        let standing = given.alerts.back().and_then(|it| height(it.stage.as_ref()));
-        for (at, alert) in changes.iter().enumerate().filter(|it| is_news(it.1)) {
-            let ((from_ms, stage_mm), next) = (key(alert), changes.get(at + 1));
-            let until_ms = next.map_or(u64::MAX, |it| it.reading.time_ms);
-            let mut since = ledger.alerts.range((from_ms, None)..);
-            let superseded = next.is_some() || since.clone().next().is_some();
-            if !since.any(|it| it.0 < until_ms && it.1 == stage_mm)
-                && (next.is_some() || stage_mm == standing)
-            {
-                self.news.push(Notice { superseded, ..subject.notice_of(alert) });
-                ledger.alerts.insert(key(alert));
+        ledger.told.extend(given.alerts.iter().filter(|it| is_news(it)).map(key));
+        let standing = given.alerts.back().and_then(said);
+        for (at, change) in changes.iter().enumerate().filter(|it| is_news(&it.1.alert)) {
+            let ((from_ms, stage), next) = (key(&change.alert), changes.get(at + 1));
+            let until_ms = next.map_or(u64::MAX, |it| it.alert.reading.time_ms);
+            let before = ledger.told.range(..(from_ms, None)).next_back().and_then(|it| it.1);
+            let mut since = ledger.told.range((from_ms, None)..);
+            // A warning by former settings is not renewed, and so has run out by then.
+            let has_lapsed = change.until_ms.saturating_add(EXPIRE_MS) <= now_ms;
+            let superseded = next.is_some() || since.clone().next().is_some() || has_lapsed;
+            let is_told = since.any(|it| it.0 < until_ms && it.1 == stage)
+                || (change.is_first && before == stage);
+            // The feed decides when the present stage is told, and when an all clear may be given.
+            let is_former_warning = change.until_ms < u64::MAX && stage.is_some();
+            if !is_told && (next.is_some() || stage == standing || is_former_warning) {
+                self.news.push(Notice { superseded, ..subject.notice_of(&change.alert) });
+                ledger.told.insert((from_ms, stage));
             }
         }
     }
@@ -321,10 +210,9 @@ impl Ledger {
     /// That release looked back for 90 minutes at most, so its `judged_ms` may be far behind what it has told.
     fn take_over_format_10(&mut self, subject: &Subject, now_ms: u64) {
         let Some(time_ms) = self.judged_ms else { return };
-        let held = self.stage.take();
-        let said = subject.place.stages.iter().find(|it| Some(&it.name) == held.as_ref()).cloned();
-        self.turns = vec![Turn { time_ms, status: subject.status, said, is_proved: true, held }];
+        let name = self.stage.take();
+        let stage = subject.place.stages.iter().find(|it| Some(&it.name) == name.as_ref());
+        self.duty = Turns::having_told(subject, stage, time_ms);
         self.judged_ms = Some(now_ms.saturating_sub(EXPIRE_MS).max(time_ms + 1));
-        self.ladder_from_ms = self.judged_ms;
     }
 }

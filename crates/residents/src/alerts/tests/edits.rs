@@ -48,8 +48,7 @@ fn a_missed_flood_is_told_from_where_it_passes_a_former_stage() {
 }
 
 #[test]
-#[should_panic(expected = "it is untold")]
-fn known_issue_a_missed_flood_is_told_though_the_lowest_public_stage_is_moved() {
+fn a_missed_flood_is_told_though_the_lowest_public_stage_is_moved() {
     let is_told = |edit| !told_after(&[edit], [2500, 3100], Kind::Alert).is_empty();
     assert!(is_told(("= 3000", "= 2000")) && is_told(("= 3000", "= 3200")), "it is untold");
 }

@@ -221,3 +221,20 @@ fn the_all_clear_ends_what_a_peer_gave_by_earlier_settings_and_has_itself_replac
     relay.learn(23..25, CALM_MM);
     assert_eq!(consumer.poll(relay, 24), NONE);
 }
+
+#[test]
+fn an_emptied_relay_tells_of_no_further_flood_while_it_lacks_the_reports() {
+    let river = || (0..).zip([CALM_MM, MAJOR_MM, 5700, 5700, 5700, CALM_MM]);
+    let mut agency = Agency::with_reports(&config());
+    for (minute, level_mm) in river() {
+        agency.fetch(minute, Piece::Reports(1, 30, level_mm));
+        agency.flow(minute..minute + 1, level_mm);
+    }
+    assert_eq!(agency.stages_told(), [Some("Major flood".into()), None]);
+    let mut emptied = Agency::with_reports(&config());
+    (emptied.outbox, emptied.relay.watcher.given) = (agency.outbox, agency.relay.watcher.given);
+    emptied.restart(6);
+    river().for_each(|(minute, level_mm)| emptied.relay.learn(minute..minute + 1, level_mm));
+    emptied.flow(6..7, CALM_MM);
+    assert_eq!(emptied.stages_told(), []);
+}

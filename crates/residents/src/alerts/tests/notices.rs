@@ -1,9 +1,9 @@
 //! What the agency's system is told.
 
 use super::*;
+use crate::notices::Outbox;
 use crate::notices::notice::{Kind, Notice, Subject};
 use crate::notices::queue::{Reply, Rounds};
-use crate::notices::{Outbox, Teller};
 
 const NOTIFY: &str = "[notify]\nurl = 'https://warnings.example.org/basin'\n[alerts]";
 
@@ -17,7 +17,7 @@ pub struct Agency {
     pub outbox: Outbox,
     pub settings: String,
     /// That of the newest reading, if the settings state further ones.
-    datum: Option<basin_reading::Datum>,
+    pub datum: Option<basin_reading::Datum>,
 }
 
 impl Agency {
@@ -39,7 +39,7 @@ impl Agency {
         let place = Config::parse(&self.settings).unwrap().place(ReachId(7));
         let stated = place.stages_by_datum();
         let chosen = self.datum.as_ref().and_then(|it| stated.on(Some(it)));
-        chosen.map_or(place.clone(), |it| place.on_one_of(it.clone(), &stated))
+        place.on_one_of(chosen.cloned().unwrap_or_else(|| place.own_stages()), &stated)
     }
 
     fn subject(&self) -> Subject {
@@ -65,8 +65,8 @@ impl Agency {
         let given = relay.watcher.given.clone();
         relay.watcher = Watcher::new(settings, relay.archive.clone(), given, time_ms(minute));
         relay.uptime_ms = 0;
-        let teller = Teller::new(self.subject(), self.outbox.ledger.clone(), time_ms(minute));
-        self.relay.watcher.teller = Some(teller);
+        let subject = self.subject();
+        self.relay.watcher.tell(subject, self.outbox.ledger.clone(), time_ms(minute));
     }
 
     pub fn restart(&mut self, minute: u64) {
@@ -86,7 +86,7 @@ impl Agency {
         self.take().into_iter().map(|it| (it.kind, it.stage, it.superseded)).collect()
     }
 
-    fn stages_told(&mut self) -> Vec<Option<String>> {
+    pub fn stages_told(&mut self) -> Vec<Option<String>> {
         self.told().into_iter().filter(|it| it.0 == Kind::Stage).map(|it| it.1).collect()
     }
 

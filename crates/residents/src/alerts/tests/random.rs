@@ -70,7 +70,7 @@ fn rank(xml: &str) -> Option<usize> {
     ["Minor", "Moderate", "Severe", "Extreme"].iter().position(|it| *it == element(xml, "severity"))
 }
 
-fn reading_ms(xml: &str) -> u64 {
+pub fn reading_ms(xml: &str) -> u64 {
     element(xml.split_once("basin:time_ms").unwrap().1, "value").parse().unwrap()
 }
 
