@@ -10,6 +10,6 @@ notify-the-agency.md says that it posts the changes of stage that it has missed,
 **Fix.** The feed's saved state keeps the lowest public stage of each time (`alerts/thresholds.rs`). A warning from before an edit is still due if it is later than all that the former settings told, and its stage or its reading is at or above the lowest stage of its time. So is the rest of that flood.
 To keep the date while the levels stay the same would have left out an added or a moved stage.
 
-**Still open.** The alerts are derived by the new stages only. So a flood stays untold if the lowest stage was raised above its crest, or was lowered and the river rose slowly and reached no other stage: `known_issue_a_missed_flood_is_told_though_the_lowest_public_stage_is_moved`. A cure needs a second walk by the former settings, which was not built.
+**Left open then.** The alerts are derived by the new stages only. So a flood stays untold if the lowest stage was raised above its crest, or was lowered and the river rose slowly and reached no other stage: `known_issue_a_missed_flood_is_told_though_the_lowest_public_stage_is_moved`. A cure needs a second walk by the former settings, which [has since replaced this fix](../../relays/settings-in-force.md).
 
 **Test.** `test_a_missed_public_flood_is_told_though_its_stage_is_renamed` in `interop/test_missed_floods_and_new_settings.py`, and `residents/src/alerts/tests/edits.rs`.

@@ -9,6 +9,6 @@ residents.md says that new stages raise no alert for the past, except of a flood
 
 **Fix.** At an edit, `Thresholds` notes the levels between which the standing warning held by the former stages. A change of stage between those levels, from before the edit, is not due, since the former settings would have said nothing. To begin the untold time at the newest judged reading would take a save for each reading, since the state is saved only with an alert.
 
-**Left.** A later, missed flood passes for part of the standing one if the lowest stage was also lowered, and the river rose slowly to a crest between those levels.
+**Left.** A later, missed flood passes for part of the standing one if the lowest stage was also lowered, and the river rose slowly to a crest between those levels. That ended when [this fix was replaced](../../relays/settings-in-force.md).
 
 **Test.** `test_an_added_stage_raises_no_alert_for_a_watched_crest` in `interop/test_edits_during_a_flood.py`.

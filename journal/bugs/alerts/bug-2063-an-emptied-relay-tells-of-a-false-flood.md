@@ -11,6 +11,6 @@ Two more notices of a fall follow, out of order. The false one was marked `super
 **Cause.** The relay copies readings sooner than their reports. A level without reports ends a stage only a tolerance further down (N40). So `Teller::observe` in `crates/residents/src/notices/teller.rs` sets `held` to the stage at the turn that had said it was over.
 The next reading then differs from what was said, and is told as "reached". A turn has `is_proved` for a rise, and nothing like it for a fall.
 
-**Fix to try.** Note in a turn that its evidence proved the fall, and let no weaker evidence undo that. Never say "reached" of a reading that is below the stage.
+**Fix.** A turn notes whether its reading was below every higher stage (`is_capped` in `notices/stages.rs`). Weaker evidence of that reading then holds no higher stage. That also covers a bracket that is wider for lack of reports. "Reached" is still said of a reading within the hysteresis, where a stage is told again after a change of status.
 
-**Test.** `interop/test_notices_after_a_lost_disk.py` has an expected failure, and a control. Its history is so short that it must hold the witnesses' reports back for 4 s. With nine stations and 370 epochs of history, emptying the relay was enough.
+**Test.** `interop/test_notices_after_a_lost_disk.py` shows it, beside a control, as does `an_emptied_relay_tells_of_no_further_flood_while_it_lacks_the_reports`. Its history is so short that it must hold the witnesses' reports back for 4 s. With nine stations and 370 epochs of history, emptying the relay was enough.

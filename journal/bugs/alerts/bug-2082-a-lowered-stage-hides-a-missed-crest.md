@@ -1,4 +1,4 @@
-# Bug 2082: a lowered stage hides a major crest that the relay has missed (open)
+# Bug 2082: a lowered stage hides a major crest that the relay has missed
 
 **Found by** an independent test of the fix of bug 1981.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Thresholds::were_passed_by` judges a change of stage by its first reading alone. That reading, 5,700 mm, lies in `Standing::held_mm`, and the higher ones change no stage.
 
-**A fix to try.** Judge a change by the highest level that is proved before the next change.
+**Fix.** [Each epoch is judged by the settings of its time](../../relays/settings-in-force.md). The missed crest is told by the former `Major`.
 
-**Test.** `test_known_issue_a_missed_crest_is_told_though_its_stage_is_lowered`.
+**Test.** `test_a_missed_crest_is_told_though_its_stage_is_lowered`.

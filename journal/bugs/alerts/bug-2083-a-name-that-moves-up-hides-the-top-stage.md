@@ -1,4 +1,4 @@
-# Bug 2083: a new top stage is never told if it takes the old top stage's name (open)
+# Bug 2083: a new top stage is never told if it takes the old top stage's name
 
 **Found by** an independent test of the fix of bug 1980.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The names now win the tie in `Ladder::successors`, so the edit passes for a stage that was set higher. `Teller::observe` then takes the notice at 6,000 mm for one of the stage at 8,000 mm.
 
-**A fix to try.** Tell of a stage again when the river reaches its new level, if `Turn::said` has a lower one.
+**Fix.** A told stage is [remembered whole](../../relays/settings-in-force.md), with its level. `Major` at 8,000 mm is another stage than `Major` at 6,000 mm.
 
-**Test.** `test_known_issue_a_new_top_stage_is_told_under_the_old_tops_name`.
+**Test.** `test_a_new_top_stage_is_told_under_the_old_tops_name`.

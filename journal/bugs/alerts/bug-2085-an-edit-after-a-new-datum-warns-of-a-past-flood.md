@@ -1,4 +1,4 @@
-# Bug 2085: after a change of datum, an edit raises an alert for a flood that is over (open)
+# Bug 2085: after a change of datum, an edit raises an alert for a flood that is over
 
 **Found by** an independent test of the fix of bug 1924.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Thresholds::configure` moves the old datum's thresholds to `earlier` before it updates `untold_ms`, so its floods stay untold for good. `were_passed_on` also ignores their status.
 
-**A fix to try.** Set the old thresholds' `untold_ms` from the last alert when they are put away, and compare the status.
+**Fix.** [Each epoch is judged by the settings of its time](../../relays/settings-in-force.md), on every datum. The lowered stage never meets the old flood.
 
-**Test.** `test_known_issue_a_lowered_stage_raises_no_alert_on_the_datum_before`.
+**Test.** `test_a_lowered_stage_raises_no_alert_on_the_datum_before`.

@@ -1,4 +1,4 @@
-# Bug 2086: a missed crest is untold if its stage has become `notify_only` (open)
+# Bug 2086: a missed crest is untold if its stage has become `notify_only`
 
 **Found by** an independent test of the notices.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The public walk no longer has the stage, and `Ledger::former` holds only the stages that were `notify_only` before.
 
-**A fix to try.** Keep the public stages' levels in the `Ladder` too, and let the former ladder judge by any stage that is `notify_only` now.
+**Fix.** [Each epoch is judged by the settings of its time](../../relays/settings-in-force.md). The crest is told as the public alert that it was then.
 
-**Test.** `test_known_issue_a_missed_crest_is_told_though_its_stage_has_become_notify_only`.
+**Test.** `test_a_missed_crest_is_told_though_its_stage_has_become_notify_only`.

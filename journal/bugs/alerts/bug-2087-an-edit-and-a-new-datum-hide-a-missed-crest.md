@@ -1,4 +1,4 @@
-# Bug 2087: an edit and a new datum together hide a missed crest from the duty officer (open)
+# Bug 2087: an edit and a new datum together hide a missed crest from the duty officer
 
 **Found by** an independent test of the fix of bug 1924.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The edit moves `ladder_from_ms` past the crest, so only `Ledger::former` can judge it. `Teller::new` drops that at a change of datum, and `on_another_datum` sets `former_place` aside.
 
-**A fix to try.** Keep the former ladder with its datum, and use it for the readings on that datum.
+**Fix.** [Each epoch is judged by the settings of its time](../../relays/settings-in-force.md). The saved settings hold the stages of every datum.
 
-**Test.** `test_known_issue_a_missed_duty_crest_is_told_after_an_edit_and_a_new_datum`.
+**Test.** `test_a_missed_duty_crest_is_told_after_an_edit_and_a_new_datum`.

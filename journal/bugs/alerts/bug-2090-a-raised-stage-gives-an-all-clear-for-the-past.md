@@ -1,4 +1,4 @@
-# Bug 2090: a raised lowest stage gives an alert and an all clear for the past (open)
+# Bug 2090: a raised lowest stage gives an alert and an all clear for the past
 
 **Found by** an independent test of the fix of bug 1981.
 
@@ -6,6 +6,6 @@
 
 **Cause.** By the new stage the first crest begins a flood, and `Thresholds::were_passed_by` exempts such an alert from `Standing`.
 
-**A fix to try.** Exempt it only if the river has left the standing warning's levels since that warning.
+**Fix.** [Each epoch is judged by the settings of its time](../../relays/settings-in-force.md). What the new stage makes of earlier readings is never posted.
 
-**Test.** `test_known_issue_a_raised_stage_gives_no_all_clear_for_the_past`.
+**Test.** `test_a_raised_stage_gives_no_all_clear_for_the_past`.

@@ -1,4 +1,4 @@
-# Bug 2093: a duty stage that was once set too low is never told again (open)
+# Bug 2093: a duty stage that was once set too low is never told again
 
 **Found by** an independent test of the notices.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Teller::observe` holds a stage that was set higher for as long as the river is at `Turn::said`'s old level, with no time limit. The real crossing then changes no stage.
 
-**A fix to try.** Tell of a stage again when the river reaches its present level, if `Turn::said` has a lower one, and let the hold expire as a public warning does. That also cures [bug 2083](bug-2083-a-name-that-moves-up-hides-the-top-stage.md).
+**Fix.** A told stage is [remembered whole](../../relays/settings-in-force.md), with its level. The low stage stands only until the river reaches a stage at or above that level, which is then news. The hold needs no expiry, since it hides nothing.
 
-**Test.** `test_known_issue_a_flood_is_told_after_a_stage_was_once_too_low`.
+**Test.** `test_a_flood_is_told_after_a_stage_was_once_too_low`.

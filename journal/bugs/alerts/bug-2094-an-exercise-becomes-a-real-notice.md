@@ -1,4 +1,4 @@
-# Bug 2094: the end of an exercise posts a real notice of an extreme flood (open)
+# Bug 2094: the end of an exercise posts a real notice of an extreme flood
 
 **Found by** an independent test of the notices.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Teller::observe` holds a stage that was set higher by `Turn::said`, whatever that turn's status. The change of status then makes the held stage news.
 
-**A fix to try.** Hold a stage only by a turn that was `Actual` or has the present status, as `binds` does for the feed.
+**Fix.** Only a stage that was [told with the present status](../../relays/settings-in-force.md) stands at its former level.
 
-**Test.** `test_known_issue_an_exercise_with_a_lowered_stage_causes_no_real_notice`.
+**Test.** `test_an_exercise_with_a_lowered_stage_causes_no_real_notice`.

@@ -83,8 +83,7 @@ impl Given {
 
     pub fn update(&mut self, settings: &Settings, common: &Common, at: Moment) {
         // A crest from before the settings changed raises no stage, not even by the hysteresis.
-        let since_ms =
-            self.settings.as_ref().filter(|_| self.warning().is_none()).map_or(0, |it| it.1);
+        let since_ms = if self.warning().is_none() { self.since_ms() } else { 0 };
         // A level that lacked its reports gives way to what they have since proved.
         let own = || self.course.readings().filter(|it| !common.has_cleared_the_doubt_of(*it));
         let readings = || own().chain(common.course.readings());
@@ -115,9 +114,13 @@ impl Given {
         self.alerts.back().filter(|it| it.is_warning())
     }
 
+    /// When the settings last changed, or 0.
+    pub fn since_ms(&self) -> u64 {
+        self.settings.as_ref().map_or(0, |it| it.1)
+    }
+
     fn was_ever_due(&self, common: &Alert) -> bool {
-        let due_ms = common.heading().sent_ms;
-        self.settings.as_ref().is_none_or(|(_, since_ms)| due_ms >= *since_ms)
+        common.heading().sent_ms >= self.since_ms()
     }
 
     /// Where the common alerts that lead on from the last message begin.
@@ -143,7 +146,7 @@ impl Given {
     }
 
     fn own_alert(&self, settings: &Settings, common: &Common, at: Moment) -> Option<Alert> {
-        if at.has_closed && self.settings.as_ref().is_some_and(|it| it.1 > at.now_ms) {
+        if at.has_closed && self.since_ms() > at.now_ms {
             return None;
         }
         let warning = self.warning();

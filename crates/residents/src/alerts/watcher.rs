@@ -83,7 +83,7 @@ impl Watcher {
         let newest = self.archive.newest(0..=Epoch::MAX);
         let now_ms = now_ms.max(newest.map_or(0, |it| self.archive.schedule().tick_ms(it) + 1));
         let edition = Edition::new(&self.settings, &subject.place);
-        self.teller = Some(Teller::new(subject, edition, ledger, now_ms));
+        self.teller = Some(Teller::new(subject, edition, ledger, &self.given, now_ms));
     }
 
     /// The first epoch that the present settings judge for the agency, on the present datum.

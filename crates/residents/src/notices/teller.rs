@@ -32,6 +32,8 @@ pub struct Ledger {
     /// It holds all that was told of the readings from this time on, so late evidence can take `judged_ms` back here.
     kept_from_ms: Option<u64>,
     editions: Editions,
+    /// The feed had other settings until this time, which are older than the ledger and so among no editions.
+    unknown_until_ms: u64,
     /// Only data format 10 has this: the name of the duty officer's stage that stands.
     #[serde(skip_serializing)]
     stage: Option<String>,
@@ -59,9 +61,16 @@ pub struct Teller {
 }
 
 impl Teller {
-    pub fn new(subject: Subject, edition: Edition, mut ledger: Ledger, now_ms: u64) -> Self {
+    pub fn new(
+        subject: Subject,
+        edition: Edition,
+        mut ledger: Ledger,
+        given: &Given,
+        now_ms: u64,
+    ) -> Self {
         if ledger.editions.is_empty() {
             ledger.take_over_format_10(&subject, now_ms);
+            ledger.unknown_until_ms = given.since_ms();
         }
         ledger.editions.load(edition, now_ms);
         let (since_ms, news) = (ledger.editions.since_ms(), Vec::new());
@@ -186,7 +195,10 @@ impl Teller {
         }
         ledger.told.extend(given.alerts.iter().filter(|it| is_news(it)).map(key));
         let standing = given.alerts.back().and_then(said);
-        for (at, change) in changes.iter().enumerate().filter(|it| is_news(&it.1.alert)) {
+        ledger.unknown_until_ms = ledger.unknown_until_ms.min(given.since_ms());
+        let known_ms = ledger.unknown_until_ms;
+        let is_due = |it: &Alert| is_news(it) && it.reading.time_ms >= known_ms;
+        for (at, change) in changes.iter().enumerate().filter(|it| is_due(&it.1.alert)) {
             let ((from_ms, stage), next) = (key(&change.alert), changes.get(at + 1));
             let until_ms = next.map_or(u64::MAX, |it| it.alert.reading.time_ms);
             let before = ledger.told.range(..(from_ms, None)).next_back().and_then(|it| it.1);
