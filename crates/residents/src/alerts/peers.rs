@@ -15,6 +15,9 @@ use super::given::{ALERTS_KEPT, Given, Moment};
 use super::message::{Alert, Heading, Settings};
 use crate::course::{height, is_still_at};
 
+/// A reference does not give a warning's stage. No river is below this one, so only an all clear ends that warning.
+const UNKNOWN_STAGE_MM: i32 = i32::MIN;
+
 /// A relay's message, as it tells its peers.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Told {
@@ -59,10 +62,23 @@ impl Heard {
 
 impl Given {
     /// Its newest message, and those that had not expired by then. Oldest first.
+    ///
+    /// Before them come the other relays' warnings that its all clear has ended, since their authors may have lost them.
     pub fn told(&self) -> Vec<Told> {
-        let newest_ms = self.alerts.back().map_or(0, |it| it.heading().sent_ms);
+        let Some(newest) = self.alerts.back() else { return Vec::new() };
         let told = |it| Told { is_ended: self.has_ended(it), ..Told::from(it) };
-        self.alerts.iter().filter(|it| it.is_unexpired(newest_ms)).map(told).collect()
+        let own = self.alerts.iter().filter(|it| it.is_unexpired(newest.heading().sent_ms));
+        let is_foreign = |it: &&Heading| {
+            !newest.is_warning() && self.alerts.iter().all(|own| own.heading() != *it)
+        };
+        let foreign = newest.references.iter().filter(is_foreign).map(|it| Told {
+            heading: it.clone(),
+            settings: newest.settings.clone(),
+            stage_mm: Some(UNKNOWN_STAGE_MM),
+            is_ended: true,
+        });
+        let mut all = Vec::from_iter(foreign.chain(own.map(told)));
+        all.split_off(all.len().saturating_sub(ALERTS_KEPT))
     }
 
     pub fn is_upheld_by(&self, peers: &[Heard]) -> bool {

@@ -238,3 +238,26 @@ fn an_emptied_relay_tells_of_no_further_flood_while_it_lacks_the_reports() {
     emptied.flow(6..7, CALM_MM);
     assert_eq!(emptied.stages_told(), []);
 }
+
+#[test]
+fn a_relay_that_has_lost_its_alerts_ends_its_own_warning_by_its_peers_all_clear() {
+    let hear = |relay: &mut Relay, peer: &Relay| {
+        relay.watcher.peers.resize_with(1, Default::default);
+        relay.watcher.peers[0].note(peer.watcher.given.told());
+    };
+    let (mut hurried, mut peer, mut consumer) =
+        (Relay::new(), Relay::steady(20), Consumer::default());
+    hurried.learn(19..20, MAJOR_MM);
+    assert_eq!(consumer.poll(&mut hurried, 19), [MAJOR]);
+    hear(&mut peer, &hurried);
+    let mut emptied = Relay::steady(20);
+    for minute in 20..24 {
+        hear(&mut peer, &emptied);
+        hear(&mut emptied, &peer);
+        [&peer, &emptied].iter().for_each(|it| it.learn(minute..minute + 1, CALM_MM));
+        peer.run(minute);
+        consumer.poll(&mut emptied, minute);
+    }
+    assert_eq!(consumer.standing, NONE);
+    assert_eq!([peer, emptied].map(|it| it.watcher.given.alerts.len()), [3, 3]);
+}
