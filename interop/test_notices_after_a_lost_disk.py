@@ -4,8 +4,6 @@ import shutil
 import time
 from pathlib import Path
 
-import pytest
-
 from support.basin import small_basin
 from support.gauge import tcp_gauge
 from support.system import wait_for
