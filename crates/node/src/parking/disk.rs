@@ -2,8 +2,11 @@
 //!
 //! A disk does not say how full it is. So its unit is a served reach, and it always seems to have some room.
 
+use std::time::Duration;
+
 use super::REVIEWS_IN_A_PERIOD;
-use super::budget::{Budget, FILL, Load};
+use super::budget::{Budget, FILL, LEAST_PLACES, Load};
+use super::usual::{LEARNING, Usual, is_timely};
 
 /// A disk that makes most epochs late is presumed to carry this part of the served reaches.
 const CARRIED: f64 = 0.95;
@@ -14,10 +17,60 @@ const CREEP: f64 = 1.003;
 pub const RESPITE: u32 = 120 * REVIEWS_IN_A_PERIOD;
 /// Commits that are too slow for any epoch are borne for so many reviews.
 const HASTE: u32 = 2 * REVIEWS_IN_A_PERIOD;
+/// A woken reach first closes its parked epochs, which makes it late on a slow disk. So many reviews pass over that.
+const WAKING: u32 = 3 * REVIEWS_IN_A_PERIOD;
 /// A trial has succeeded after so many reviews, in which every reach has woken and reported.
-const TRIAL: u32 = 4 * REVIEWS_IN_A_PERIOD;
+const TRIAL: u32 = 5 * REVIEWS_IN_A_PERIOD;
 /// The next trial takes so many reviews of keeping up, for each one that has failed.
 const BETWEEN_TRIALS: u32 = 24 * REVIEWS_IN_A_PERIOD;
+
+/// An epoch takes several commits in a row, so commits of one part in so many of a period make it late by themselves.
+const COMMIT_PARTS: u32 = 3;
+/// A commit that takes under so many times the usual is not the load's doing.
+const UNUSUAL: f64 = 1.5;
+
+/// So few reaches are no load for any disk.
+const FEW_PLACES: f64 = 2.0 * LEAST_PLACES;
+
+/// What a served reach has last told.
+#[derive(Clone, Copy)]
+pub struct Commit {
+    pub took: Duration,
+    /// It took a good part of a period, and the reach hears its stations.
+    pub is_slow: bool,
+    pub is_on_time: Option<bool>,
+}
+
+/// Sorts the reaches' commits for [`Disk::review`].
+#[derive(Default)]
+pub struct Commits {
+    usual_s: Usual<REVIEWS_IN_A_PERIOD>,
+}
+
+impl Commits {
+    pub fn count(
+        &mut self,
+        served: &[Commit],
+        period: Duration,
+        places: Option<f64>,
+    ) -> [usize; 4] {
+        let count = |is| served.iter().filter(|it| it.is_on_time == Some(is)).count();
+        let is_telling = match places {
+            Some(places) => places < FEW_PLACES,
+            None => is_timely(count(true), count(false)),
+        };
+        // The upper quartile, since some commits have little to sync, and a few have much.
+        let mut took = Vec::from_iter(served.iter().map(|it| it.took));
+        took.sort_unstable();
+        let long = took.get(3 * took.len() / 4).filter(|it| is_telling && **it < period);
+        self.usual_s.review(long.map(|it| (it.as_secs_f64(), 1)));
+        let usual = Duration::from_secs_f64(UNUSUAL * self.usual_s.get());
+        let slow = served.iter().filter(|it| it.is_slow && it.is_on_time.is_some());
+        let late = slow.clone().filter(|it| it.is_on_time == Some(false) && it.took > usual);
+        let hopeless = late.clone().filter(|it| it.took > period / COMMIT_PARTS);
+        [served.len(), slow.count(), late.count(), hopeless.count()]
+    }
+}
 
 #[derive(Default)]
 pub struct Disk {
@@ -51,7 +104,8 @@ impl Disk {
         let is_behind = parts * late > served && self.respite == 0;
         self.stale = self.stale.saturating_sub(1);
         if self.trial > 0 || self.stale > 0 {
-            return self.go_on_with_the_trial(is_behind);
+            let has_woken = self.trial + WAKING <= TRIAL || 2 * hopeless > served;
+            return self.go_on_with_the_trial(is_behind && has_woken);
         }
         self.timely_reviews = if is_behind { 0 } else { self.timely_reviews.saturating_add(1) };
         let is_hopeless = is_behind && 2 * hopeless > served && self.places().is_none();
@@ -76,7 +130,10 @@ impl Disk {
             kept_up: served - late as f64,
         };
         self.budget.review(load, reaches, first);
-        let is_due = self.timely_reviews > RESPITE.min(self.failed_trials * BETWEEN_TRIALS);
+        // A witness that serves almost nothing has little to lose by a trial.
+        let between =
+            if self.places().is_some_and(|it| it < FEW_PLACES) { LEARNING } else { BETWEEN_TRIALS };
+        let is_due = self.timely_reviews > RESPITE.min(self.failed_trials * between);
         match self.places() {
             Some(_) if is_due || has_quickened => self.trial = TRIAL,
             None if is_due => (self.failed_trials, self.slow_at) = (0, None),
@@ -197,6 +254,40 @@ mod tests {
                 find(&mut disk, 1, [slow, 0, 0]);
                 assert_eq!(disk.places(), None, "{periods}, {slow}, {hopeless}");
             }
+        }
+    }
+
+    /// The periods in which a witness of 16 reaches parks, while its commits take so long and its reaches are late or not.
+    fn parked_periods(spells: &[(usize, u64, bool)]) -> usize {
+        let (mut disk, mut commits, period) =
+            (Disk::default(), Commits::default(), Duration::from_secs(2));
+        let mut parked = 0;
+        for &(periods, took_ms, is_on_time) in spells {
+            let took = Duration::from_millis(took_ms);
+            let commit = Commit { took, is_slow: took > period / 10, is_on_time: Some(is_on_time) };
+            for _ in 0..4 * periods {
+                let served = vec![commit; disk.places().map_or(16, |it| it as usize)];
+                disk.review(commits.count(&served, period, disk.places()), 16, 0);
+                parked += usize::from(disk.places().is_some());
+            }
+        }
+        parked.div_ceil(4)
+    }
+
+    #[test]
+    fn l3_a_disk_is_blamed_only_if_it_is_slower_than_while_all_were_on_time() {
+        assert_eq!(parked_periods(&[(10, 240, true), (15, 240, false), (10, 240, true)]), 0);
+        assert!(parked_periods(&[(10, 240, true), (15, 600, false)]) > 0);
+    }
+
+    #[test]
+    fn l3_a_trial_passes_over_the_late_epochs_of_the_waking() {
+        let mut disk = Disk::default();
+        find(&mut disk, 7, [1, 1, 0]);
+        assert!(disk.places().is_some());
+        for (periods, late) in [(1, 0), (2, 1), (20, 0)] {
+            find(&mut disk, periods, [1, late, 0]);
+            assert_eq!(disk.places(), None);
         }
     }
 

@@ -19,12 +19,14 @@ use tracing::debug;
 
 use super::REVIEWS_IN_A_PERIOD as PERIOD;
 use super::budget::{Budget, FILL, LEAST_PLACES, Load, WAKING};
-use super::disk::RESPITE;
+use super::usual::{Usual, is_timely};
 
 /// A path that loses less does no harm.
 const LOSSY: f64 = 0.03;
 /// So many reviews are remembered.
-const REMEMBERED: usize = 16 * PERIOD as usize;
+const REMEMBERED: usize = 3 * PERIOD as usize;
+/// Fewer packets say too little of the usual loss.
+const LEAST_PACKETS: u32 = 200;
 /// The retries that are under way keep the link full for so many reviews after the first cut, and after a later one.
 const DRAINING: u32 = 5 * PERIOD;
 const SETTLING: u32 = 2 * PERIOD;
@@ -54,13 +56,13 @@ const RETREAT_AFTER: u32 = 2;
 pub struct Link {
     budget: Budget,
     narrow: Option<Narrow>,
-    respite: u32,
+    usual_loss: Usual<LEAST_PACKETS>,
     /// The reviews since the link was last found full.
     calm_for: Option<u32>,
     /// Of each review in the last period, the newest first.
     witnesses: VecDeque<BTreeMap<NodeKey, Loss>>,
-    /// The stations' loss, and the packets that came in a second.
-    reviews: VecDeque<(Loss, f64)>,
+    /// The packets that came in a second.
+    rates: VecDeque<f64>,
 }
 
 /// What a witness knows while it parks for its link.
@@ -68,11 +70,12 @@ struct Narrow {
     places: f64,
     /// The places that the link should carry once it has emptied.
     aim: f64,
-    /// The packets a second that came at the last cut, and the most since the link has been full.
+    /// The packets a second that came at the last cut.
     supply: f64,
-    peak: f64,
     /// The reviews until it may cut, if each finds the link full.
     patience: u32,
+    /// In all the reviews that have found the link full.
+    blamed: Loss,
     /// Since the link has been full.
     has_cut: bool,
     /// The places that it adds in a period.
@@ -105,16 +108,16 @@ impl Link {
     /// Takes what each reach has received and lost in the time that has `passed`.
     pub fn review(&mut self, losses: &[Losses], passed: Duration, counts: Counts) {
         let Counts { all, first, served, on_time, late } = counts;
-        let (loss, used) = self.remember(losses, passed);
-        let does_harm = match self.narrow {
-            // Loss comes before lateness, so a witness that knows its link to be narrow does not wait for that.
-            Some(_) => late > on_time || loss > 2.0 * self.least_loss() + LOSSY,
-            // Retries make up for any other loss, so only a full link delivers less than in calm.
-            None => late > on_time || self.budget.is_far_too_little(used, served as f64),
-        };
-        self.respite = self.respite.saturating_sub(1);
-        let is_behind = self.respite == 0 && does_harm && loss > LOSSY && self.loses_to_witnesses();
-        let was_full = self.is_full();
+        let (stations, used) = self.remember(losses, passed);
+        // Loss comes before lateness, so a witness that knows its link to be narrow does not wait for that.
+        // Retries make up for any other loss, so only a full link delivers less than in calm.
+        let does_harm = self.narrow.is_some()
+            || late > on_time
+            || self.budget.is_far_too_little(used, served as f64);
+        let is_behind = does_harm && self.is_unusual(stations) && self.loses_to_witnesses();
+        let is_telling = self.narrow.is_some() || !is_behind && is_timely(on_time, late);
+        self.usual_loss.review(is_telling.then_some((stations.lost.into(), stations.packets)));
+        let loss = stations.part();
         self.calm_for =
             if is_behind { Some(0) } else { self.calm_for.map(|it| it.saturating_add(1)) };
         debug!(is_behind, used, loss, ?counts, places = self.places(), "measured the link");
@@ -125,20 +128,32 @@ impl Link {
             self.narrow = self.budget.take_places().map(|aim| {
                 let places = (aim * DRAINED).max(LEAST_PLACES);
                 let supply = self.arrivals(2);
-                let (peak, patience, step, earlier) = (supply, DRAINING, 0.0, VecDeque::new());
-                Narrow { places, aim, has_cut: true, supply, peak, patience, step, earlier }
+                let (patience, step, earlier) = (DRAINING, 0.0, VecDeque::new());
+                Narrow {
+                    places,
+                    aim,
+                    blamed: stations,
+                    has_cut: true,
+                    supply,
+                    patience,
+                    step,
+                    earlier,
+                }
             });
+        } else if self.narrow.as_ref().is_some_and(|it| !self.is_unusual(it.blamed)) {
+            // It loses as much with few reaches, so parking does not help.
+            self.narrow = None;
         } else if is_behind {
-            self.cut(was_full);
+            self.cut(stations);
         } else {
             self.grow(all);
         }
     }
 
-    fn cut(&mut self, was_full: bool) {
-        let (lately, now) = (self.arrivals(PATIENCE), self.arrivals(1));
+    fn cut(&mut self, loss: Loss) {
+        let lately = self.arrivals(PATIENCE);
         let Some(narrow) = &mut self.narrow else { return };
-        narrow.peak = if was_full { narrow.peak.max(lately) } else { now };
+        narrow.blamed += loss;
         (narrow.patience, narrow.step) = (narrow.patience - 1, 0.0);
         if narrow.patience == PATIENCE - RETREAT_AFTER
             && let Some(proved) = std::mem::take(&mut narrow.earlier).pop_back()
@@ -147,11 +162,6 @@ impl Link {
             (narrow.places, narrow.supply) = (proved, narrow.supply.max(lately));
         }
         if narrow.patience > 0 {
-            return;
-        }
-        // A link that loses as much with far fewer packets is not full, and signs no less for serving every reach.
-        if narrow.places == LEAST_PLACES && lately < narrow.peak / 2.0 {
-            *self = Self { respite: RESPITE, ..Self::default() };
             return;
         }
         let kept = KEPT * (lately / narrow.supply).min(1.0);
@@ -194,8 +204,8 @@ impl Link {
         self.narrow.take_if(|it| it.earlier.back().is_some_and(|proved| *proved >= reaches));
     }
 
-    /// Returns the part of the stations' packets that was lost, and the packets that came in a second.
-    fn remember(&mut self, losses: &[Losses], passed: Duration) -> (f64, f64) {
+    /// Returns the stations' loss, and the packets that came in a second.
+    fn remember(&mut self, losses: &[Losses], passed: Duration) -> (Loss, f64) {
         let mut witnesses = BTreeMap::<_, Loss>::new();
         for (key, loss) in losses.iter().flat_map(|it| &it.witnesses) {
             *witnesses.entry(*key).or_default() += *loss;
@@ -205,14 +215,14 @@ impl Link {
         let stations = losses.iter().map(|it| it.stations).sum::<Loss>();
         let received = losses.iter().map(|it| it.received_packets).sum::<u64>();
         let used = received as f64 / passed.as_secs_f64();
-        self.reviews.push_front((stations, used));
-        self.reviews.truncate(REMEMBERED);
-        (stations.part(), used)
+        self.rates.push_front(used);
+        self.rates.truncate(REMEMBERED);
+        (stations, used)
     }
 
     /// Packets a second, in so many of the last reviews.
     fn arrivals(&self, reviews: u32) -> f64 {
-        let rates = self.reviews.iter().take(reviews as usize).map(|(_, used)| used);
+        let rates = self.rates.iter().take(reviews as usize);
         rates.clone().sum::<f64>() / rates.len() as f64
     }
 
@@ -223,10 +233,9 @@ impl Link {
         2 * lossy.count() > self.witnesses[0].len()
     }
 
-    /// The stations' loss in the best of the last periods, which is not the load's doing.
-    fn least_loss(&self) -> f64 {
-        let losses = Vec::from_iter(self.reviews.iter().map(|(loss, _)| *loss));
-        let periods = losses.chunks_exact(PERIOD as usize).map(|it| it.iter().copied().sum());
-        periods.map(Loss::part).fold(1.0, f64::min)
+    /// Whether that is well over twice the usual loss, by more than chance among so few packets.
+    fn is_unusual(&self, loss: Loss) -> bool {
+        let most = f64::from(loss.packets) * (2.0 * self.usual_loss.get() + LOSSY);
+        f64::from(loss.lost) > most + most.sqrt()
     }
 }

@@ -104,8 +104,8 @@ fn l3_every_reach_is_back_soon_after_the_link_however_long_it_was_full() {
 #[test]
 fn l3_every_reach_is_back_soon_after_a_spell_of_loss_that_has_cut_the_places_deep() {
     let mut link = Link::default();
-    run(&mut link, 18, |_| lossy(2000.0, 0.3, true));
-    assert!(link.places().is_some_and(|it| it < 20.0), "{:?}", link.places());
+    run(&mut link, 10, |_| lossy(2000.0, 0.3, true));
+    assert!(link.places().is_some_and(|it| it < 40.0), "{:?}", link.places());
     let reviews = run(&mut link, 9, narrow(2000.0));
     assert_eq!(reviews.last(), Some(&(REACHES, false)), "{reviews:?}");
 }
@@ -146,6 +146,32 @@ fn l3_a_link_that_loses_as_much_at_any_load_is_let_be() {
     };
     assert_eq!(parked_periods(false), 0);
     assert!((1..=25).contains(&parked_periods(true)), "{}", parked_periods(true));
+}
+
+#[test]
+fn l3_loss_that_did_no_harm_is_not_blamed_for_a_blackout() {
+    let mut link = after_a_calm();
+    run(&mut link, 8, |served| lossy(served, 0.1, false));
+    for (periods, arrived, is_late) in [(10, 400.0, true), (3, 1500.0, true), (10, 1000.0, false)] {
+        let reviews = run(&mut link, periods, |_| lossy(arrived, 0.1, is_late));
+        assert!(reviews.iter().all(|it| *it == (REACHES, false)), "{reviews:?}");
+    }
+}
+
+#[test]
+fn l3_the_places_come_back_if_parking_does_not_end_the_loss() {
+    let mut link = after_a_calm();
+    run(&mut link, 4, |served| lossy(0.4 * served, 0.1, true));
+    assert!(link.places().is_some());
+    // A review of a few reaches has few packets, so its loss swings, and one late reach is most of them.
+    let parts = [0.02, 0.16, 0.08, 0.2, 0.04, 0.1, 0.1];
+    let parts = std::cell::RefCell::new(parts.into_iter().cycle());
+    let see = |served: f64| {
+        let part = parts.borrow_mut().next().unwrap();
+        lossy(served + 100.0, part, part > 0.1 && served < 10.0)
+    };
+    let reviews = run(&mut link, 60, see);
+    assert!(reviews[6 * PERIOD as usize..].iter().all(|it| it.0 == REACHES), "{reviews:?}");
 }
 
 /// A link does not show its room, so the witness finds it only by serving more reaches.
