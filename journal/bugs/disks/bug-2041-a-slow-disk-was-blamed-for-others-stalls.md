@@ -10,7 +10,8 @@
 
 **A wrong guess.** The longest commit of a review was first taken as its figure. One slow reach then doubled the usual, which would hide a full disk. It is now the upper quartile.
 
-**On real processes,** one run each. Where the disks had been slow for ten periods before the stall, no witness parked, and all 16 reaches were on time in the fifth epoch after it. After only five such periods the three witnesses parked, and all reaches were on time in the fourth.D2
+**On real processes,** one run each. Where the disks had been slow for ten periods before the stall, no witness parked, and all 16 reaches were on time in the fifth epoch after it. After only five such periods the three witnesses parked, and all reaches were on time in the fourth.
+With syncs of an eighth of a period and a stall at all five, no witness parked, but only half of the reaches were on time 22 epochs after the stall. The cause of that is not known.
 
 **Tests.** `l3_a_disk_is_blamed_only_if_it_is_slower_than_while_all_were_on_time` and `l3_a_trial_passes_over_the_late_epochs_of_the_waking`.
 

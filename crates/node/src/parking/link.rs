@@ -32,6 +32,8 @@ const DRAINING: u32 = 5 * PERIOD;
 const SETTLING: u32 = 2 * PERIOD;
 /// Restraint alone ends most bursts, so it takes so many reviews to blame the places.
 const PATIENCE: u32 = PERIOD + 2;
+/// A link that delivers under this part of its peak is not full.
+const SLACK: f64 = 0.6;
 /// What a cut keeps of the places that have filled the link.
 const KEPT: f64 = 0.7;
 /// A late epoch takes six times the packets of a timely one, so a few late reaches keep a link full. It empties once
@@ -74,6 +76,8 @@ struct Narrow {
     supply: f64,
     /// The reviews until it may cut, if each finds the link full.
     patience: u32,
+    /// The most that came in a lossy period. A full link delivers about as much in each.
+    peak: f64,
     /// In all the reviews that have found the link full.
     blamed: Loss,
     /// Since the link has been full.
@@ -115,7 +119,14 @@ impl Link {
             || late > on_time
             || self.budget.is_far_too_little(used, served as f64);
         let is_behind = does_harm && self.is_unusual(stations) && self.loses_to_witnesses();
-        let is_telling = self.narrow.is_some() || !is_behind && is_timely(on_time, late);
+        let lately = self.arrivals(PERIOD);
+        let is_telling = match &mut self.narrow {
+            Some(narrow) => {
+                narrow.peak = if is_behind { narrow.peak.max(lately) } else { narrow.peak };
+                lately < SLACK * narrow.peak
+            }
+            None => !is_behind && is_timely(on_time, late),
+        };
         self.usual_loss.review(is_telling.then_some((stations.lost.into(), stations.packets)));
         let loss = stations.part();
         self.calm_for =
@@ -133,6 +144,7 @@ impl Link {
                     places,
                     aim,
                     blamed: stations,
+                    peak: supply,
                     has_cut: true,
                     supply,
                     patience,

@@ -104,8 +104,8 @@ fn l3_every_reach_is_back_soon_after_the_link_however_long_it_was_full() {
 #[test]
 fn l3_every_reach_is_back_soon_after_a_spell_of_loss_that_has_cut_the_places_deep() {
     let mut link = Link::default();
-    run(&mut link, 10, |_| lossy(2000.0, 0.3, true));
-    assert!(link.places().is_some_and(|it| it < 40.0), "{:?}", link.places());
+    run(&mut link, 18, |_| lossy(2000.0, 0.3, true));
+    assert!(link.places().is_some_and(|it| it < 20.0), "{:?}", link.places());
     let reviews = run(&mut link, 9, narrow(2000.0));
     assert_eq!(reviews.last(), Some(&(REACHES, false)), "{reviews:?}");
 }
@@ -172,6 +172,13 @@ fn l3_the_places_come_back_if_parking_does_not_end_the_loss() {
     };
     let reviews = run(&mut link, 60, see);
     assert!(reviews[6 * PERIOD as usize..].iter().all(|it| it.0 == REACHES), "{reviews:?}");
+}
+
+#[test]
+fn l3_the_loss_of_a_link_that_is_slow_to_empty_is_not_taken_for_usual() {
+    let mut link = after_a_calm();
+    let reviews = run(&mut link, 30, |_| lossy(500.0, 0.3, true));
+    assert!(reviews[PERIOD as usize..].iter().all(|it| it.0 < 500), "{reviews:?}");
 }
 
 /// A link does not show its room, so the witness finds it only by serving more reaches.
