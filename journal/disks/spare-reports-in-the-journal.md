@@ -21,3 +21,21 @@ Only the last was built and measured.
 - A start cannot write them to the files at once, since the rosters come later. They wait in memory, are served from there, and stay in the journal meanwhile.
 - Sixteen epochs are 35 KB, which is more than a reach may keep in the shared log. They do not count towards that limit, or each turn would cost a fold too.
 - While the files take nothing, the journal keeps 73 epochs at most, since a full disk must keep its room for readings.
+
+## What it costs
+
+`scripts/bench-overload` ran four reaches of 30 stations on ext4, at a period of 2.5 s. The old and the new build ran at the same time, on two cores each. These are a witness's figures for each epoch of each reach, over 32 epochs of **one run** each.
+
+| | Before | After |
+|---|--:|--:|
+| CPU, mean of four witnesses | 25.0 ms | 25.6 ms |
+| Syncs, by `strace` on the fifth | 3.11 | 3.16 |
+| Bytes given to `write` | 13.3 KB | 24.0 KB |
+| Bytes that the system counts as dirtied | 192 KB | 231 KB |
+| A reading's delay, p50 and p99 | 149 and 218 ms | 152 and 212 ms |
+
+The syncs grow by the one in 16 epochs. The bytes grow by five times the reports' own 2.2 KB. That is probably the log's padding of larger commits, and its copy of all live values at each change of files.
+
+A pair of runs beside a build missed over a quarter of their epochs. They showed the same CPU before and after, and 10.1 KB more written. Two further pairs, one with 260 reaches, were started together on the same four cores, and gave no figures in 190 s.
+
+**Not measured:** a witness of 1,000 reaches. By arithmetic its shared log holds about 18 MB more, which each change of files copies while all reaches wait, and it syncs 12.5 files of reports a second. `scripts/bench-disk` does not play the journaled reports yet.
