@@ -14,9 +14,10 @@ The peak is never lowered. The link's respite and the search for the least loss 
 **Wrong guesses.** The least of six means of one period was too low under loss that swings. And a witness with only one mean took the draining of a full link for its usual loss.
 The worst was that any loss while parked is usual. That passed every model, but a real full link took so long to empty that the witnesses gave up parking. They signed 4% of its capacity, and nothing in the 20 epochs after it.
 
-**On real processes,** one run each: after the blackout none of 432 epochs was late, and no witness parked. After two witnesses' absence none of 240 was. One of those two had no usual figure after its start, and parked for about ten epochs.
+**On real processes.** After the blackout no epoch was late in two runs, of 432 and 240, and no witness parked. A lasting full link still carried 14% of its capacity, in one run.
+After two witnesses' absence, none of 240 epochs was late at 7% loss, with the rule before the last wrong guess was mended. At 10% loss and the kept rule, 62 were. A witness has no usual figure after its start, so both parked, for under eight epochs.
 A first run of that second scene never recovered, though no witness parked. Two other basins were late on the same four cores then.
 
 **Tests.** `l3_the_loss_of_a_link_that_is_slow_to_empty_is_not_taken_for_usual`, `l3_loss_that_did_no_harm_is_not_blamed_for_a_blackout` and `l3_the_places_come_back_if_parking_does_not_end_the_loss`.
 
-**What is left.** Loss that begins within eight periods of such a spell still parks reaches, for six periods or more. A link that fills on top of 30% usual loss is noticed only at 63%.
+**What is left.** Two witnesses that restart on a lossy link can cost five epochs, as above. No test shows that. Loss that begins within eight periods of such a spell still parks reaches, for six periods or more. A link that fills on top of 30% usual loss is noticed only at 63%.
