@@ -113,8 +113,7 @@ def test_known_issue_a_whole_short_row_counts_after_a_steep_fall(first_sample):
     demand_no_other_level(first_sample("seconds,level_mm,volts\n{1},3410,12\n{2},341\n"), 341)
 
 
-@pytest.mark.xfail(strict=True, raises=NoReportError, reason="it looks like a header")
-def test_known_issue_a_line_of_words_with_a_columns_name_costs_no_later_row(first_sample):
+def test_a_line_of_words_with_a_columns_name_costs_no_later_row(first_sample):
     text = "seconds,level_mm\n{0},3410\nclock set, seconds\n{2},3412\n"
     if (sample := first_sample(text)) != "3412 mm":
         raise NoReportError(sample)

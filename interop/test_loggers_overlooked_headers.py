@@ -27,7 +27,6 @@ def test_the_level_is_found_below_a_torn_or_new_header(sample_of, lines, row):  
     demand(sample_of([*lines, *[row] * 15]), 1150)
 
 
-@pytest.mark.xfail(strict=True, raises=FalseLevelError, reason="no header above shows the tear")
 @pytest.mark.parametrize(
     ("lines", "row"),
     [
@@ -37,11 +36,10 @@ def test_the_level_is_found_below_a_torn_or_new_header(sample_of, lines, row):  
     ],
     ids=["first", "first with zeros", "new"],
 )
-def test_known_issue_a_header_after_its_own_torn_copy(sample_of, lines, row):  # noqa: F811
+def test_a_header_after_its_own_torn_copy(sample_of, lines, row):  # noqa: F811
     demand_no_other_level(sample_of([*lines, *[row] * 15]))
 
 
-@pytest.mark.xfail(strict=True, raises=FalseLevelError, reason="it passes for one bad row")
 @pytest.mark.parametrize("header", ["time,volts,stage_mm", "Time (s),Volts,Level (mm)"])
-def test_known_issue_a_header_with_neither_name(sample_of, header):  # noqa: F811
+def test_a_header_with_neither_name(sample_of, header):  # noqa: F811
     demand_no_other_level(sample_of([*EARLIER, header, *["@,12,1150"] * 15]))

@@ -5,10 +5,10 @@
 
 use anyhow::{Result, anyhow, ensure};
 
+use self::doubt::{Doubt, Last};
 use self::headers::parts;
-use super::trace::{Columns, Row, Trace};
+use super::trace::{Columns, Line, Row, Trace};
 use crate::measurement::{has_value, is_no_data_code, parse_whole_mm};
-use crate::table;
 
 /// The year 2286. A row that was torn in its time runs into the next row's, and gives more than this.
 const LATEST_MS: i64 = 10_000_000_000_000;
@@ -29,11 +29,7 @@ pub(super) fn read(text: &str) -> Result<(Trace, Option<String>)> {
     }
     let (mut log, mut outcome) = (Log::default(), Err(anyhow!("it has no header")));
     for (lines_above, part) in parts(text) {
-        let read = log.read_part(part, lines_above);
-        if let (Ok(()), Err(cause)) = (&outcome, &read) {
-            log.note(lines_above + 1, format_args!("the rows below it are void: {cause}"));
-        }
-        outcome = outcome.or(read);
+        outcome = outcome.or(log.read_part(part, lines_above));
     }
     outcome.map(|()| (Trace::from_rows(log.rows), log.last_bad))
 }
@@ -43,21 +39,27 @@ struct Log {
     rows: Vec<Row>,
     /// Of the last row that counted and had a level.
     last_mm: Option<i32>,
+    last: Option<Last>,
     last_bad: Option<String>,
 }
 
 impl Log {
-    /// Fails if the header lacks a column.
+    /// Fails for the title above the first header.
     fn read_part(&mut self, text: &str, lines_above: usize) -> Result<()> {
-        let ((columns, lines), mut widths) = (Columns::read(text)?, Vec::new());
-        for line in lines {
-            match line {
-                Ok(table::Row { line, cells }) => {
-                    if let Err(cause) = self.add(&columns, &cells, &mut widths) {
-                        self.note(lines_above + line, format_args!("{cause:#}"));
-                    }
-                }
-                Err(bad) => self.note(lines_above + bad.line, bad.cause),
+        let ((columns, rows), mut widths) = (Columns::read(text)?, Vec::new());
+        let (mut lines, mut rows) = (text.lines().zip(1..), rows.peekable());
+        let header = lines.next().map_or("", |(header, _)| header.trim_end());
+        let mut doubt = Doubt::below(header, lines_above + 1);
+        for (written, line) in lines {
+            let begins_here =
+                |row: &Line| row.as_ref().map_or_else(|it| it.line, |it| it.line) <= line;
+            let added = rows.next_if(begins_here).map(|row| match row {
+                Ok(row) => self.add(&columns, row.cells, &mut widths, &mut doubt),
+                Err(bad) => Err(anyhow!(bad.cause)),
+            });
+            doubt.take(written, lines_above + line, matches!(added, Some(Ok(()))));
+            if let Some(Err(cause)) = added {
+                self.note(lines_above + line, format_args!("{cause:#}"));
             }
         }
         Ok(())
@@ -68,21 +70,32 @@ impl Log {
     }
 
     /// Fails if the row is bad, even if it counts in part. `widths` are those of the rows above.
-    fn add(&mut self, columns: &Columns, cells: &[String], widths: &mut Vec<usize>) -> Result<()> {
-        let offset_ms = columns.offset_ms(cells)?;
+    fn add(
+        &mut self,
+        columns: &Columns,
+        cells: Vec<String>,
+        widths: &mut Vec<usize>,
+        doubt: &mut Doubt,
+    ) -> Result<()> {
+        let offset_ms = columns.offset_ms(&cells)?;
         ensure!(offset_ms < LATEST_MS, "it is dated centuries in the future, or in milliseconds");
-        let read = columns.value(cells);
+        let read = columns.value(&cells);
         let value = read.as_ref().ok().copied().flatten();
         let level_mm = value.filter(|it| !is_no_data_code(*it));
         let above = &widths[widths.len().saturating_sub(TELLING_ROWS)..];
-        let is_in_doubt = is_in_doubt(columns, cells, above, level_mm.zip(self.last_mm));
+        let is_damaged = is_damaged(columns, &cells, above, level_mm.zip(self.last_mm));
         widths.push(cells.len());
         ensure!(
-            !is_in_doubt,
+            !is_damaged,
             "it has more or fewer fields than usual, so its level may be cut, split or another row's time"
         );
         let is_a_time = value.is_some_and(|it| (UNIX_TIMES_FROM..i32::MAX).contains(&it));
         ensure!(!is_a_time, "it has run into the next row");
+        doubt.check(&cells, level_mm, self.last.as_ref())?;
+        let may_be_cut = |new: i32| self.last_mm.is_some_and(|old| old != new && dwarfs(old, new));
+        if let Some(level_mm) = level_mm.filter(|it| !may_be_cut(*it)) {
+            self.last = Some(Last { level_mm, cells });
+        }
         self.last_mm = level_mm.or(self.last_mm);
         // What was written later counts: the logger's clock may have been put right.
         let earlier = self.rows.partition_point(|it| it.offset_ms <= offset_ms);
@@ -95,8 +108,8 @@ impl Log {
 }
 
 /// Whether the row is narrower or wider than all those just `above`, and has a level that shows damage.
-/// `levels_mm` are its own and the last. The next row of that width is never in doubt.
-fn is_in_doubt(
+/// `levels_mm` are its own and the last. The next row of that width always counts.
+fn is_damaged(
     columns: &Columns,
     cells: &[String],
     above: &[usize],
@@ -113,7 +126,6 @@ fn is_in_doubt(
         let is_digits = cells[columns.level].bytes().all(|it| it.is_ascii_digit());
         return is_wide && is_digits && columns.value(cells).is_err();
     };
-    let dwarfs = |large: i32, small: i32| large.unsigned_abs() / LEAP >= small.unsigned_abs();
     let next_is_the_level = || {
         let next_mm = next.and_then(|it| parse_whole_mm(it).ok());
         next_mm.is_some_and(|it| it.abs_diff(old) <= NEAR_MM)
@@ -123,6 +135,13 @@ fn is_in_doubt(
             || is_wide && (dwarfs(new, old) || next_is_the_level()))
 }
 
+fn dwarfs(large_mm: i32, small_mm: i32) -> bool {
+    large_mm.unsigned_abs() / LEAP >= small_mm.unsigned_abs()
+}
+
+mod doubt;
 #[cfg(test)]
 mod habit_tests;
 mod headers;
+#[cfg(test)]
+mod mishap_tests;

@@ -102,7 +102,7 @@ pub(super) struct Columns<'a> {
     decimals: OnceCell<&'static str>,
 }
 
-type Line = Result<table::Row, BadRow>;
+pub(super) type Line = Result<table::Row, BadRow>;
 
 impl<'a> Columns<'a> {
     /// With the lines below the header.

@@ -1,0 +1,128 @@
+//! Whether a logger's columns are still those of the header in force.
+//!
+//! Its words cannot tell a remark from a header that is torn, marked as a comment or in other terms. So any
+//! line that may be a header leaves the columns in doubt, and the next row with a level settles it: either
+//! that row bears the columns out, or no row counts until the next header.
+
+use anyhow::{Result, ensure};
+
+use super::dwarfs;
+use super::headers::{is_a_header, is_a_number, is_made_of_starts, places, without_torn_copies};
+use crate::sensor::trace::COLUMNS;
+use crate::table::{keyword, rough_cells};
+
+/// A river near its gauge's zero changes fivefold by a ripple.
+const RIPPLE_MM: u32 = 10;
+
+/// The last row that counted and had a level, unless that level may have been cut short.
+pub(super) struct Last {
+    pub level_mm: i32,
+    pub cells: Vec<String>,
+}
+
+pub(super) struct Doubt<'a> {
+    header: &'a str,
+    /// The last line that may be a header, by its number in the file.
+    line: usize,
+    /// Rows of up to so many cells may belong to that line.
+    width: usize,
+    /// That line has `level_mm` in another place.
+    moves_the_level: bool,
+    is_void: bool,
+}
+
+impl<'a> Doubt<'a> {
+    /// What a power cut has left before a header makes that header wider than its rows.
+    pub fn below(header: &'a str, line: usize) -> Self {
+        let width = rough_cells(header).count() - 1;
+        Self { header, line, width, moves_the_level: false, is_void: false }
+    }
+
+    /// Takes each line below the header, once it has been tried as a row.
+    pub fn take(&mut self, written: &str, line: usize, is_a_sound_row: bool) {
+        let is_a_word = |it: &&str| it.contains(char::is_alphabetic) && !is_a_number(it);
+        let words = rough_cells(written).filter(is_a_word).count();
+        if self.is_void && !is_a_header(without_torn_copies(written, self.header)) || words == 0 {
+            return;
+        }
+        // A header may have followed a row that was torn after its level.
+        if is_a_sound_row {
+            return self.widen(words, line);
+        }
+        let (header, text) = (self.header, without_torn_copies(written, self.header).trim_end());
+        let (cells, bare) = (Vec::from_iter(rough_cells(text)), text.trim_start_matches('#'));
+        let ([time_at, level_at], named) = (places(header), places(bare));
+        let has_a_number = cells.iter().any(|it| is_a_number(it));
+        if text.ends_with(header) {
+            *self = Self { width: 0, ..Self::below(header, line) };
+            return;
+        }
+        if is_a_header(text) && named == places(header) && !has_a_number {
+            *self = Self { width: cells.len() - 1, ..Self::below(header, line) };
+            return;
+        }
+        let in_the_levels_place = level_at.and_then(|at| cells.get(at)).map(|it| keyword(it));
+        let unit = in_the_levels_place.as_deref().unwrap_or_default();
+        let unit = unit.trim_start_matches(['(', '[']);
+        let gives_units = unit.starts_with("mm") || unit.starts_with("millim");
+        let has_a_name = cells.iter().any(|it| COLUMNS.iter().any(|n| keyword(it).ends_with(n)));
+        if gives_units && named[1].is_none() && cells.len() <= rough_cells(header).count() {
+            return;
+        }
+        if has_a_name || words > 1 {
+            self.widen(if has_a_name { usize::MAX } else { cells.len() }, line);
+        }
+        if !has_a_number && !is_made_of_starts(text, &[header]) {
+            self.moves_the_level |= named[1].is_some() && named[1] != level_at;
+            // Such a header says itself that the column is another, which may well be near the level.
+            // A name with digits may be a torn one that has run into a row.
+            let is_renamed = !unit.is_empty() && !unit.contains(char::is_numeric);
+            self.is_void |= places(text)[0] == time_at && is_renamed && named[1].is_none();
+        }
+    }
+
+    fn widen(&mut self, width: usize, line: usize) {
+        if width >= self.width {
+            (self.width, self.line) = (width, line);
+        }
+    }
+
+    /// Fails if the row may be another header's.
+    pub fn check(
+        &mut self,
+        row: &[String],
+        level_mm: Option<i32>,
+        last: Option<&Last>,
+    ) -> Result<()> {
+        if let Some(level_mm) = level_mm.filter(|_| !self.is_void) {
+            let is_borne_out =
+                || last.map_or(!self.moves_the_level, |it| it.is_continued_by(row, level_mm));
+            let width = row.iter().rposition(|it| !it.is_empty()).map_or(0, |at| at + 1);
+            self.is_void = width <= self.width && !is_borne_out();
+            (self.width, self.moves_the_level) = (0, false);
+        }
+        ensure!(
+            !self.is_void,
+            "line {} may be a header with other columns, so the rows below it are void",
+            self.line
+        );
+        Ok(())
+    }
+}
+
+impl Last {
+    /// Whether the level has neither leapt nor turned up in another column.
+    fn is_continued_by(&self, row: &[String], level_mm: i32) -> bool {
+        let step_mm = level_mm.abs_diff(self.level_mm);
+        let has_leapt = step_mm > RIPPLE_MM
+            && (dwarfs(level_mm, self.level_mm) || dwarfs(self.level_mm, level_mm));
+        let has_the_level = |(at, cell): (usize, &String)| {
+            let Ok(value) = cell.parse::<f64>() else { return false };
+            let distance = |other: f64| (value - other).abs();
+            let before = self.cells.get(at).and_then(|it| it.parse().ok());
+            let own_step = before.map_or(f64::INFINITY, distance);
+            distance(self.level_mm.into()) < own_step.min(step_mm.into())
+        };
+        !has_leapt && !row.iter().enumerate().any(has_the_level)
+    }
+}
