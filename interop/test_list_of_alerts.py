@@ -60,13 +60,11 @@ def test_no_warning_stands_two_hours_after_a_flood(valley):
     end_the_flood(valley, STAGES)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongStandingError, reason="the list ignores the expiry")
-def test_known_issue_no_expired_warning_stands_in_a_reach_without_stages(valley):
+def test_no_expired_warning_stands_in_a_reach_without_stages(valley):
     end_the_flood(valley, {})
 
 
-@pytest.mark.xfail(strict=True, raises=WrongStandingError, reason="only the last message can stand")
-def test_known_issue_the_list_keeps_a_warning_whose_stage_is_mistyped(valley):
+def test_the_list_keeps_a_warning_whose_stage_is_mistyped(valley):
     valley.set_stages(STAGES | {"Major": 60_000})
     valley.reload()
     wait_for("the new warning", lambda: "Flood" in standing(valley))

@@ -1,6 +1,5 @@
 """The residents' page when its stages no longer fit the river."""
 
-import pytest
 from playwright.sync_api import expect
 
 from support.stages import valley_in
@@ -48,8 +47,7 @@ def test_the_page_keeps_its_warning_through_a_small_edit(browser, tmp_path):  # 
     edit_during_a_flood(browser, tmp_path, times=1)
 
 
-@pytest.mark.xfail(strict=True, raises=LiftedError, reason="it knows only the new stages")
-def test_known_issue_a_mistyped_stage_lifts_no_warning_on_the_page(browser, tmp_path):  # noqa: F811
+def test_a_mistyped_stage_lifts_no_warning_on_the_page(browser, tmp_path):  # noqa: F811
     edit_during_a_flood(browser, tmp_path, times=10)
 
 
@@ -70,8 +68,7 @@ def test_the_chart_draws_the_stages_of_its_datum(browser, tmp_path):  # noqa: F8
     assert "Watch" in charts_words(browser, tmp_path, changes_the_datum=False)
 
 
-@pytest.mark.xfail(strict=True, raises=OtherDatumError, reason="it always draws the stages")
-def test_known_issue_the_chart_draws_no_stages_of_another_datum(browser, tmp_path):  # noqa: F811
+def test_the_chart_draws_no_stages_of_another_datum(browser, tmp_path):  # noqa: F811
     if drawn := charts_words(browser, tmp_path, changes_the_datum=True) & STAGES.keys():
         raise OtherDatumError(drawn)
 
@@ -96,6 +93,5 @@ def test_a_new_datum_lifts_no_warning_above_its_stage(browser, tmp_path):  # noq
     change_the_datum_in_a_flood(browser, tmp_path, 3050)
 
 
-@pytest.mark.xfail(strict=True, raises=LiftedError, reason="no reading on the new datum raised it")
-def test_known_issue_a_new_datum_lifts_no_warning_in_the_hysteresis(browser, tmp_path):  # noqa: F811
+def test_a_new_datum_lifts_no_warning_in_the_hysteresis(browser, tmp_path):  # noqa: F811
     change_the_datum_in_a_flood(browser, tmp_path, 2950)

@@ -3,13 +3,14 @@
 // The flood stage follows from checked readings alone, however old. Only a newer one lifts a warning:
 // not silence, a forgery, a replay, a reload or a relay that knows less.
 //
-// The relay's word for a stage that the gauges' reports prove can add a warning, and can lift only its own.
+// The relay's word for a stage that the gauges' reports prove, or that stands in its feed, can add a warning, and
+// can lift only its own.
 
 import { courseOf, higher, isCalm, isOnDatum } from "./course.js";
 import { savedBracketed, savedReading, savedTurns, saveReadings } from "./memory.js";
 import { followSettings } from "./page.js";
 import { verifierFor } from "./verify.js";
-import { duration, marks, metres, reportedWay, span, trend, zonedClock } from "./words.js";
+import { duration, gravity, marks, metres, reportedWay, span, trend, zonedClock } from "./words.js";
 
 export class Gauge {
   /** The newest reading that passed the check; an older one never replaces it. */
@@ -130,7 +131,16 @@ export class Gauge {
     // Nothing will ever lift the last warning of a closed reach, so it expires as the feed's does.
     const last_ms = Math.max(this.latest?.time_ms ?? 0, this.bracketed?.time_ms ?? 0);
     if (this.info.closed && Date.now() - last_ms > this.info.all_clear_ms) return undefined;
-    return higher(this.course.stage, this.info.stages.find((it) => it.level_mm === this.bracketed?.stage_mm));
+    const stage = higher(this.course.stage, this.info.stages.find((it) => it.level_mm === this.bracketed?.stage_mm));
+    const { held } = this;
+    if (!held || gravity(held) < gravity(stage)) return stage;
+    return gravity(held) > gravity(stage) ? held : higher(stage, held);
+  }
+
+  /** The stage of a warning that the feed keeps from earlier stages or an earlier datum. */
+  get held() {
+    const { stage, expires_ms } = this.bracketed?.held ?? {};
+    return Date.now() < (expires_ms ?? Infinity) ? stage : undefined;
   }
 
   /** The relay's word, if it rests on a bracket and no checked reading is newer. */
@@ -191,6 +201,9 @@ export class Gauge {
   }
 
   reportedGrounds() {
+    if (this.stage === this.held) {
+      return `${this.latest ? this.checkedGrounds() : ""} The server gave this warning by earlier flood stages, and it still stands.`;
+    }
     const { all_clear_after_ms: wait_ms } = this.info;
     if (wait_ms && this.state === "verified" && !this.course.stage && !this.reportsText) {
       return `${this.checkedGrounds()} The all clear comes once the river has stayed low for ${duration(wait_ms)}.`;

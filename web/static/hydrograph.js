@@ -1,9 +1,11 @@
 // The level over time, with the flood stages as dashed lines and a gap wherever a reading is lacking.
 
+import { isOnDatum } from "./course.js";
 import { clock, day, metres } from "./words.js";
 
 const HEIGHT_PX = 260;
 const LEAST_RANGE_MM = 200;
+const NO_MARKS = { stages: [] };
 
 const colour = (name) => () => getComputedStyle(document.body).getPropertyValue(name);
 
@@ -52,8 +54,10 @@ function loneReadings({ data: [, levels] }) {
   return [...levels.keys()].filter(lone);
 }
 
-/** Gives a function that draws points of `{time_ms, level_mm}`; a null level is a gap. */
+/** Gives a function that draws points of `{epoch, time_ms, level_mm}`; a null level is a gap. */
 export function hydrograph(element, info) {
+  /** The stages and the usual range, unless the levels on show are on another datum. */
+  let marks = NO_MARKS;
   const size = () => ({ width: element.clientWidth, height: HEIGHT_PX });
   const axis = { stroke: colour("--soft"), grid: { stroke: colour("--line"), width: 1 }, ticks: { show: false } };
   const label = (time_ms, step_s) => (step_s >= 3600 && !new Date(time_ms).getHours() ? day(time_ms) : clock(time_ms, step_s < 60));
@@ -65,20 +69,24 @@ export function hydrograph(element, info) {
     ...size(),
     legend: { show: false },
     cursor: { show: false },
-    scales: { y: { range: (_, low_mm, high_mm) => levelRange(info, low_mm, high_mm) } },
+    scales: { y: { range: (_, low_mm, high_mm) => levelRange(marks, low_mm, high_mm) } },
     axes: [
       { ...axis, values: times, space: 55, size: 30 },
       { ...axis, values: levels, size: 60 },
     ],
     series: [{}, { ...water, points, fillTo: (plot) => plot.scales.y.min }],
     hooks: {
-      drawAxes: [(plot) => info.usual_mm && drawUsualRange(plot, info.usual_mm)],
-      draw: [(plot) => drawStages(plot, info.stages)],
+      drawAxes: [(plot) => marks.usual_mm && drawUsualRange(plot, marks.usual_mm)],
+      draw: [(plot) => drawStages(plot, marks.stages)],
     },
   };
   const plot = new uPlot(options, [[], []], element);
   new ResizeObserver(() => plot.setSize(size())).observe(element);
   // The axes keep the colours that they were last measured with.
   matchMedia("(prefers-color-scheme: dark)").addEventListener("change", () => plot.redraw(true, true));
-  return (all) => plot.setData([all.map((p) => p.time_ms / 1000), all.map((p) => p.level_mm)]);
+  return (all) => {
+    const newest = all.filter((point) => point.level_mm !== null).pop();
+    marks = newest && isOnDatum(info, newest) ? info : NO_MARKS;
+    plot.setData([all.map((p) => p.time_ms / 1000), all.map((p) => p.level_mm)]);
+  };
 }

@@ -72,7 +72,9 @@ export function reportedWay({ bracket, hasFreshBracket }) {
   return (hasFreshBracket && { rising: "↗ Up", falling: "↘ Down" }[bracket.way]) || "";
 }
 
+export const gravity = (stage) => ["Minor", "Moderate", "Severe", "Extreme"].indexOf(stage?.severity) + 1;
+
 /** One mark for each step of severity, so that the steps differ without their colours. */
 export function marks(stage) {
-  return "▲".repeat(["Minor", "Moderate", "Severe", "Extreme"].indexOf(stage.severity) + 1);
+  return "▲".repeat(gravity(stage));
 }

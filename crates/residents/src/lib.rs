@@ -74,7 +74,9 @@ impl Residents {
         let reach = |archive: Archive| {
             let [place, _] = config.place(archive.reach()).public_and_duty();
             let given = watch::Sender::default();
-            (place.reach, Reach { place, archive, given, alerts_revision: alerts_revision.clone() })
+            let (status, alerts_revision) =
+                (config.alerts.as_ref().map(|it| it.status), alerts_revision.clone());
+            (place.reach, Reach { place, archive, given, status, alerts_revision })
         };
         let reaches: BTreeMap<_, _> = archives.into_iter().map(reach).collect();
         let mut downstream = Vec::from_iter(reaches.values().map(|it| &it.place));
@@ -181,6 +183,8 @@ struct Reach {
     place: Place,
     archive: Archive,
     given: watch::Sender<Given>,
+    /// Of the feed's new messages. `None` if the relay has no feed.
+    status: Option<AlertStatus>,
     /// Counts the changes to the alerts of all reaches.
     alerts_revision: Arc<AtomicU64>,
 }

@@ -1,7 +1,7 @@
 //! Serves the alerts as an Atom feed and as a page, and the CAP 1.2 message behind each.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use askama::Template;
@@ -15,9 +15,10 @@ use basin_archive::now_ms;
 use basin_reading::ReachId;
 use basin_server::{Cache, Refusal, Segments, Sharing, is_from_the_cache};
 
+use super::Given;
 use super::borrowed::Entries;
-use super::message::{Document, urn};
-use crate::page::{assets, html};
+use super::message::{Alert, Document, urn};
+use crate::page::{assets, html, this_second};
 use crate::{Basin, Issuer, Place, Severity, render, words};
 
 /// All that a basin of one area keeps. A phone could not show a nation's.
@@ -94,6 +95,18 @@ struct ReadableListing<'a> {
 /// With whether it is borrowed.
 type Entry = (ReachId, Document, bool);
 
+impl Given {
+    /// The warnings that stand in the feed: no message has ended them, and they have not expired.
+    pub(crate) fn in_force(&self, now_ms: u64) -> impl Iterator<Item = &Alert> {
+        // Those of data format 5 have no expiry, and are ended by whatever follows them.
+        let lasts = move |it: &Alert| match it.heading().expires_ms {
+            Some(_) => it.is_unexpired(now_ms),
+            None => self.alerts.back().is_some_and(|last| last.is(it)),
+        };
+        self.alerts.iter().filter(move |it| it.is_warning() && lasts(it) && !self.has_ended(it))
+    }
+}
+
 fn newest_first(basin: &Basin, borrows: bool) -> Vec<Entry> {
     let mut entries = Vec::new();
     for (&id, reach) in &basin.reaches {
@@ -119,18 +132,26 @@ async fn readable_list(
 ) -> Result<Response, Refusal> {
     let (title, heading, borrows) = (&basin.title, "Flood alerts", is_from_the_cache(&request));
     let lacking = &Vec::from_iter(basin.lacking());
+    // A warning expires with no new message, so the list is written anew each second.
+    let version = (version(&basin, lacking), this_second());
     let page = || {
-        let standing = |(reach, document, _): &Entry| {
-            let given = basin.reaches.get(reach)?.given.borrow();
-            let last = given.alerts.back().filter(|it| *it.heading() == document.heading)?;
-            last.stage.as_ref().map(|it| it.severity)
-        };
+        let mut severities = BTreeMap::new();
+        for (id, reach) in &basin.reaches {
+            let (now_ms, given) = (reach.archive.present_ms(), reach.given.borrow());
+            for it in given.in_force(now_ms) {
+                severities.insert(
+                    (*id, it.heading().name.clone()),
+                    it.stage.as_ref().map(|it| it.severity),
+                );
+            }
+        }
+        let standing = |(id, it, _): &Entry| *severities.get(&(*id, it.heading.name.clone()))?;
         let entries = newest_first(&basin, borrows).into_iter().map(|it| (standing(&it), it));
         let mut entries = Vec::from_iter(entries.map(|(severity, entry)| (entry, severity)));
         entries.sort_by_key(|(_, severity)| Reverse(*severity));
         html(&ReadableListing { title, heading, lacking, entries })
     };
-    sharing.answer(&format!("alerts.html {borrows}"), version(&basin, lacking), page).await
+    sharing.answer(&format!("alerts.html {borrows}"), version, page).await
 }
 
 fn version(basin: &Basin, lacking: &[&Place]) -> (u64, Vec<ReachId>) {

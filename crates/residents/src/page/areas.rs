@@ -44,7 +44,7 @@ pub fn divide(downstream: Vec<&Place>) -> Vec<Vec<ReachId>> {
 struct Summary<'a> {
     now_ms: u64,
     /// The most severe first.
-    warnings: Vec<(&'a Place, &'a Stage)>,
+    warnings: Vec<(&'a Place, Stage)>,
     /// Reaches of which nobody can say that they are below their stages now.
     in_doubt: usize,
 }

@@ -5,6 +5,7 @@
 
 mod areas;
 pub mod assets;
+mod held;
 mod history;
 mod notice;
 mod reported;
@@ -29,6 +30,7 @@ use basin_server::{Cache, Refusal, Segments, Sharing};
 use serde::Serialize;
 
 pub use self::areas::divide;
+use self::held::{Held, rank};
 use self::history::{SPANS, recent_epochs};
 use self::notice::Notice;
 use self::reported::Reports;
@@ -96,7 +98,7 @@ struct Readings {
     stage_epochs: Range<Epoch>,
 }
 
-/// What brackets add to the signed readings, up to this time. A browser cannot check it.
+/// What brackets and the feed add to the signed readings, up to this time. A browser cannot check it.
 #[derive(Serialize)]
 struct Bracketed {
     time_ms: u64,
@@ -110,6 +112,8 @@ struct Bracketed {
     range_mm: Option<[i32; 2]>,
     #[serde(skip_serializing_if = "Option::is_none")]
     way: Option<Way>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    held: Option<Held>,
 }
 
 /// A reach's line in the plain table.
@@ -120,7 +124,7 @@ struct Row<'a> {
     closed: bool,
     trend: &'static str,
     /// Of the latest reading, however old.
-    stage: Option<&'a Stage>,
+    stage: Option<Stage>,
     /// A fresh bracket bears the stage out, and this is the river's way by it, or nothing.
     bracket_trend: Option<&'static str>,
     /// The newest reading or report is on a datum that has no stages.
@@ -130,7 +134,7 @@ struct Row<'a> {
 
 impl Row<'_> {
     fn advice(&self) -> Option<&str> {
-        self.stage?.instruction.as_deref()
+        self.stage.as_ref()?.instruction.as_deref()
     }
 }
 
@@ -142,7 +146,7 @@ impl Reach {
         // Nothing counts the reports as they arrive, and the page shows them only while no level is signed.
         let signed = course.latest.and_then(Evidence::signed);
         let second = signed.is_none_or(|it| it.epoch + 1 < version.1).then(this_second);
-        (version, epochs, second)
+        (version, epochs, second, self.held().map(|it| (it.stage.name, it.expires_ms)))
     }
 
     fn is_stale(&self, time_ms: u64) -> bool {
@@ -185,18 +189,21 @@ impl Reach {
         if let Some(in_doubt) = latest.filter(|it| Some(it.epoch) > known) {
             stage_epochs.end = stage_epochs.end.min(in_doubt.epoch);
         }
+        let held = self.held();
+        let time_ms = course.latest.map(|it| it.time_ms).or(held.as_ref().map(|it| it.time_ms));
         Readings {
             reach: self.place.reach,
             latest,
             earlier,
             is_steady: way == Some(Way::Steady),
             turns: course.turns().filter_map(Evidence::signed).collect(),
-            bracketed: course.latest.map(|it| Bracketed {
-                time_ms: it.time_ms,
+            bracketed: time_ms.map(|time_ms| Bracketed {
+                time_ms,
                 stage_mm,
                 cleared_ms,
-                range_mm: it.if_borne_out().bracket_mm,
-                way: self.way_by_brackets(it),
+                range_mm: course.latest.and_then(|it| it.if_borne_out().bracket_mm),
+                way: course.latest.and_then(|it| self.way_by_brackets(it)),
+                held,
             }),
             reports: Reports::of(&self.archive),
             stage_epochs,
@@ -220,11 +227,13 @@ impl Reach {
     }
 
     /// Nothing will ever lift the last warning of a closed reach, so it expires as the feed's does.
-    fn stage(&self) -> Option<&Stage> {
+    fn stage(&self) -> Option<Stage> {
         let course = self.course();
         let age_ms =
             self.archive.present_ms().saturating_sub(course.latest.map_or(0, |it| it.time_ms));
-        course.stage(&self.place).filter(|_| !self.archive.has_closed() || age_ms <= EXPIRE_MS)
+        let stage =
+            course.stage(&self.place).filter(|_| !self.archive.has_closed() || age_ms <= EXPIRE_MS);
+        stage.cloned().into_iter().chain(self.held().map(|it| it.stage)).max_by_key(rank)
     }
 
     fn outcomes(&self, span_ms: u64) -> impl Iterator<Item = OutcomeJson> {
@@ -287,7 +296,7 @@ struct ReachPage<'a> {
 }
 
 /// A page says when it was written, and which readings are out of date by then.
-fn this_second() -> u64 {
+pub(crate) fn this_second() -> u64 {
     now_ms() / 1000
 }
 

@@ -189,7 +189,10 @@ fn a_relay_counts_the_time_from_its_newest_epoch_while_nobody_confirms_its_clock
 async fn the_list_of_alerts_begins_with_the_warning_that_stands() {
     let mut relay = Relay::steady(20);
     relay.run(19);
-    saved::save(&relay.file(), &relay.watcher.given).unwrap();
+    // The list goes by the present time, and this flood is long past.
+    let mut unexpired = relay.watcher.given.clone();
+    unexpired.alerts.back_mut().unwrap().document.heading.expires_ms = Some(u64::MAX);
+    saved::save(&relay.file(), &unexpired).unwrap();
     relay.learn(20..21, CALM_MM);
     relay.run(20);
     saved::save(&relay.dir.path().join("alerts-r08.json"), &relay.watcher.given).unwrap();
