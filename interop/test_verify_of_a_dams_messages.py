@@ -3,8 +3,6 @@
 import subprocess
 from pathlib import Path
 
-import pytest
-
 from support.basin import small_basin
 from support.dam import run_dam
 from support.system import BASIN, free_port, program, running, wait_for, wait_for_port
@@ -41,6 +39,5 @@ def test_a_dams_messages_of_quality_1_are_verified(tmp_path: Path) -> None:
     verify_messages(tmp_path, [], '"bracket":{')
 
 
-@pytest.mark.xfail(strict=True, raises=RefusedError, reason="`bracketed` passes for an outcome")
-def test_known_issue_a_dams_messages_of_quality_6_are_verified(tmp_path: Path) -> None:
+def test_a_dams_messages_of_quality_6_are_verified(tmp_path: Path) -> None:
     verify_messages(tmp_path, ["r01-s03", "r01-s04"], '"bracketed":{')

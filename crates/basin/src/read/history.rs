@@ -17,6 +17,7 @@ use basin_relay::export::Export;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::time::timeout;
 
+use super::as_saved;
 use crate::shared::progress::Progress;
 use crate::shared::source::{REQUEST_TIMEOUT, Reach, SourceArgs, read_key};
 use crate::shared::system::{now_ms, say};
@@ -122,10 +123,18 @@ pub fn audit(AuditArgs { key, part, file }: AuditArgs) -> Result<()> {
     let (key, name) = (read_key(&key)?, file.display());
     let extent = if part { Extent::Part } else { Extent::Whole };
     let report = if file.as_os_str() == "-" {
-        basin_relay::audit::audit(&key, extent, BufReader::with_capacity(READ_BYTES, io::stdin()))
+        basin_relay::audit::audit(
+            &key,
+            extent,
+            BufReader::with_capacity(READ_BYTES, as_saved(io::stdin())),
+        )
     } else {
         let opened = File::open(&file).with_context(|| format!("cannot read {name}"))?;
-        basin_relay::audit::audit(&key, extent, BufReader::with_capacity(READ_BYTES, opened))
+        basin_relay::audit::audit(
+            &key,
+            extent,
+            BufReader::with_capacity(READ_BYTES, as_saved(opened)),
+        )
     };
     say(report.with_context(|| format!("{name} fails the audit"))?)
 }

@@ -35,3 +35,8 @@ impl Command {
         }
     }
 }
+
+/// A file as UTF-8. Editors may begin it with a byte order mark, and PowerShell saves UTF-16.
+fn as_saved(file: impl std::io::Read) -> impl std::io::Read {
+    encoding_rs_io::DecodeReaderBytesBuilder::new().strip_bom(true).build(file)
+}

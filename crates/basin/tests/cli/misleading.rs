@@ -62,6 +62,19 @@ fn verify_and_audit_refuse_what_another_reader_would_take_otherwise() {
 }
 
 #[test]
+fn audit_reads_a_file_as_windows_saves_it() {
+    let (rig, reading) = signing();
+    rig.write("r01.pem", &rig.get("w1", "/v1/reaches/r01/key.pem").unwrap());
+    rig.write("plain", &format!("{reading}\n"));
+    let marked = format!("\u{feff}{reading}\r\n");
+    rig.write("marked", &marked);
+    let wide = Vec::from_iter(marked.encode_utf16().flat_map(u16::to_le_bytes));
+    std::fs::write(rig.path("wide"), wide).unwrap();
+    let audit = |file| rig.ok(&format!("audit --part --key r01.pem {file}"));
+    assert_eq!(["marked", "wide"].map(audit), ["plain"; 2].map(audit));
+}
+
+#[test]
 fn watch_leaves_a_relay_that_feeds_it_old_readings() {
     let (rig, old) = signing();
     let newest = epoch_of(&rig.reading_after("w1", epoch_of(&old) + 4));

@@ -142,7 +142,7 @@ fn parse(value: Value) -> Result<Option<Parsed>> {
     }
 }
 
-/// `None` for a dam's message that has no reading.
+/// `None` for a dam's message, or an entry of `/v1/latest`, that has no reading.
 fn claim(value: Value) -> Result<Option<Claim>> {
     check_unsigned(&value)?;
     let (written, has_reports) = (signatures_in(&value), value["reports"].is_array());
@@ -153,7 +153,7 @@ fn claim(value: Value) -> Result<Option<Claim>> {
             written == readings + it.reports.len() + it.voucher.iter().count()
         }
         Some(Claim::Page(_) | Claim::Voucher(_)) => written == 1 && !has_reports,
-        Some(Claim::Outcome(_)) | None => written == readings && !has_reports,
+        Some(Claim::Outcome(_) | Claim::Bracketed(_)) | None => written == readings && !has_reports,
     };
     ensure!(is_whole, "it has signatures or reports where they cannot be checked");
     Ok(claim)
@@ -190,17 +190,28 @@ fn signatures_in(value: &Value) -> usize {
 }
 
 fn claim_of_its_kind(mut value: Value) -> Result<Option<Claim>> {
-    // A report is the one thing that has a level and no status of its own.
+    // A report has a level and no status of its own.
     let reports = value.get_mut("reports").and_then(Value::as_array_mut).into_iter().flatten();
     for report in reports.filter_map(Value::as_object_mut) {
         report.insert("status".into(), "signed".into());
     }
+    // Nor has a dam's level of quality 6, which nobody signs.
+    let of_a_dam =
+        value.as_object_mut().filter(|it| it.contains_key("alarm") && !it.contains_key("status"));
+    let is_bracketed = of_a_dam.and_then(|it| it.remove("bracketed")).is_some();
     check_plain(&value).map_err(Error::msg)?;
     let has = |name: &str| value.get(name).is_some();
-    let kinds = ["status", "page", "reading", "charter"].into_iter().filter(|it| has(it));
+    let kinds = ["status", "page", "reading", "latest", "charter"].into_iter().filter(|it| has(it));
     ensure!(kinds.count() <= 1, "it has the fields of two kinds of thing");
-    Ok(Some(if has("reading") {
+    Ok(Some(if is_bracketed {
+        Claim::Bracketed(from_value(value["reading"].take())?)
+    } else if has("reading") {
         Claim::Outcome(from_value(value["reading"].take())?)
+    } else if has("latest") {
+        ensure!(value["reach"] == value["latest"]["reach"], "its reading is another reach's");
+        Claim::Outcome(from_value(value["latest"].take())?)
+    } else if has("reach") && value.as_object().is_some_and(|it| it.len() == 1) {
+        return Ok(None);
     } else if has("page") {
         Claim::Page(from_value(value)?)
     } else if has("reports") {
@@ -326,6 +337,27 @@ mod tests {
         misdated["time"] = "1970-01-02T00:00:05Z".into();
         with_a_roster["voucher"]["roster_text"] = "datum other".into();
         assert_eq!([&reports, &misdated, &with_a_roster].map(passes), [true, false, false]);
+    }
+
+    #[test]
+    fn a_list_of_latest_readings_and_a_dams_message_of_quality_6_are_read() {
+        let signature = format!("{}==", "A".repeat(86));
+        let reading = format!(
+            r#"{{"reach":"r01","epoch":1,"time_ms":0,"status":"signed","level_mm":7,"signature":"{signature}"}}"#
+        );
+        for (text, readings) in [
+            (r#"[{"reach":"r01","latest":@},{"reach":"r02","latest":null}]"#, Some(1)),
+            (r#"[{"reach":"r02","latest":@}]"#, None),
+            (r#"{"alarm":false,"reading":@,"bracketed":{"level_mm":9}}"#, Some(1)),
+            (r#"{"alarm":false,"reading":null,"bracketed":{"level_mm":9}}"#, Some(0)),
+            (r#"{"alarm":false,"reading":null,"bracketed":@}"#, None),
+            (r#"{"reading":@,"bracketed":{"level_mm":9}}"#, None),
+        ] {
+            let mut count = 0;
+            let mut take = |claim: Claim| count += claim.reading().iter().count();
+            let read = read(text.replace('@', &reading).as_bytes(), &mut take);
+            assert_eq!(read.ok().map(|()| count), readings, "{text}");
+        }
     }
 
     #[test]

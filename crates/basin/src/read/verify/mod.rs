@@ -20,9 +20,9 @@ use basin_reading::{
 use basin_relay::Verifier;
 use basin_relay::audit::genuine_page;
 use basin_relay::in_order::InOrder;
-use encoding_rs_io::DecodeReaderBytesBuilder;
 
 use self::pages::{Listing, Pages, Seats};
+use super::as_saved;
 use crate::shared::show;
 use crate::shared::source::read_key;
 use crate::shared::system::say;
@@ -48,6 +48,8 @@ pub struct Args {
 /// One thing that a file says.
 enum Claim {
     Outcome(OutcomeJson),
+    /// A dam's message of quality 6, with the last signed reading that the dam had.
+    Bracketed(Option<OutcomeJson>),
     Page(Box<PageJson>),
     Reports(Box<ReportsJson>),
     Voucher(Box<SignedVoucher>),
@@ -99,8 +101,7 @@ fn read_pages(file: &Path, key: &GroupKey) -> Result<Pages> {
 }
 
 fn read_claims(input: impl Read, take: &mut impl FnMut(Claim)) -> Result<()> {
-    // PowerShell saves UTF-16.
-    let mut text = BufReader::new(DecodeReaderBytesBuilder::new().strip_bom(true).build(input));
+    let mut text = BufReader::new(as_saved(input));
     let mut start = Vec::new();
     while start.trim_ascii().is_empty() && text.by_ref().take(1).read_to_end(&mut start)? > 0 {}
     let is_json = matches!(start.last(), Some(b'{' | b'['));
@@ -149,7 +150,8 @@ impl Checker {
         if let Claim::Page(json) = &claim {
             self.pages.add_among_the_newest(json);
         }
-        let is_unsigned = matches!(&claim, Claim::Outcome(it) if it.signed_reading().is_none());
+        let is_unsigned =
+            matches!(claim, Claim::Outcome(_) | Claim::Bracketed(_)) && claim.reading().is_none();
         self.signed += u64::from(!is_unsigned);
         self.batch_signatures +=
             if let Claim::Reports(it) = &claim { 1 + it.reports.len() } else { 1 };
@@ -223,6 +225,7 @@ impl Claim {
     fn reading(&self) -> Option<SignedReading> {
         match self {
             Self::Outcome(outcome) => outcome.signed_reading(),
+            Self::Bracketed(last) => last.as_ref()?.signed_reading(),
             Self::Reports(json) => json.outcome.signed_reading(),
             Self::Page(_) | Self::Voucher(_) => None,
         }
@@ -233,7 +236,8 @@ impl Claim {
             format!("{}  {reach}  epoch {epoch}", show::time(time_ms))
         };
         match self {
-            Self::Outcome(outcome) => of_outcome(outcome),
+            Self::Outcome(outcome) | Self::Bracketed(Some(outcome)) => of_outcome(outcome),
+            Self::Bracketed(None) => "a dam's message".into(),
             Self::Reports(json) => of_outcome(&json.outcome),
             Self::Page(json) => {
                 let page = &json.page;
@@ -257,6 +261,10 @@ impl Claim {
                 let unproved =
                     outcome.bound_mm.map(|_| ", but not its bound: that takes the reports");
                 return Ok(describe(outcome) + unproved.unwrap_or_default());
+            }
+            Self::Bracketed(last) => {
+                let last = last.as_ref().map(|it| describe(it) + ", but ").unwrap_or_default();
+                return Ok(last + "no signature covers the level in `bracketed`");
             }
             Self::Reports(json) => {
                 let reading = describe(&json.outcome);
