@@ -5,8 +5,6 @@ import sys
 from datetime import UTC, datetime
 from pathlib import Path
 
-import pytest
-
 from support.basin import small_basin
 from support.cache import nginx
 from support.system import ROOT, free_port
@@ -46,6 +44,5 @@ def test_twelve_downloads_in_a_row_from_the_caches_own_machine(tmp_path: Path) -
     download_twelve_times(tmp_path, is_rationed=False)
 
 
-@pytest.mark.xfail(strict=True, raises=PutOffError, reason="the cache says 503, and not 429")
-def test_known_issue_twelve_downloads_in_a_row_wait_for_their_turns(tmp_path: Path) -> None:
+def test_twelve_downloads_in_a_row_wait_for_their_turns(tmp_path: Path) -> None:
     download_twelve_times(tmp_path, is_rationed=True)

@@ -174,9 +174,10 @@ class Source:
                 return answer
             except HTTPError as refusal:
                 with refusal:
-                    has_time = time.monotonic() + TURN_S < deadline.at_s < math.inf
-                    if not (refusal.code == HTTPStatus.TOO_MANY_REQUESTS and has_time):
-                        raise Refused(refusal.code, refusal.read(300)) from None
+                    refused = Refused(refusal.code, refusal.read(300))
+                must_wait = refusal.code == HTTPStatus.TOO_MANY_REQUESTS or refused.code == "busy"
+                if not (must_wait and time.monotonic() + TURN_S < deadline.at_s < math.inf):
+                    raise refused from None
             time.sleep(TURN_S)
 
     def _lines(self, leaf: str, deadline: Deadline, expected_bytes: int = 0) -> Iterator[str]:

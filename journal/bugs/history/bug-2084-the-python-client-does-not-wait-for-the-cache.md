@@ -1,11 +1,11 @@
-# Bug 2084: the Python client's seventh download in a row fails at the shipped cache (open)
+# Bug 2084: the Python client's seventh download in a row fails at the shipped cache
 
 **Found by** an independent test of the Python client.
 
-**How it shows.** A loop calls `history` twelve times through the shipped cache, as for twelve reaches or days. The last six raise `Unavailable` at once, with `HTTP 503` and `too many requests: try again`. From 127.0.0.1, which the cache does not ration, all succeed. Bug 1337 was to cure this. That refusal also lacks the `code` that serving.md gives every refusal.
+**How it showed.** A loop calls `history` twelve times through the shipped cache, as for twelve reaches or days. The last six raise `Unavailable` at once, with `HTTP 503` and `too many requests: try again`. From 127.0.0.1, which the cache does not ration, all succeed. Bug 1337 was to cure this. That refusal also lacks the `code` that serving.md gives every refusal.
 
 **Cause.** `Source._open` tries again only after a 429. The cache's `@busy` turns each 429 into a 503. The test of bug 1337 uses a scripted 429.
 
-**A fix to try.** Have `@busy` give `Retry-After` and a `code`, and have the client try again on that.
+**Fix.** `@busy` gives `Retry-After` and the code `busy`, and the client tries again on that code.
 
-**Test.** `test_known_issue_twelve_downloads_in_a_row_wait_for_their_turns`.
+**Test.** `test_twelve_downloads_in_a_row_wait_for_their_turns`.
