@@ -18,9 +18,8 @@ pub(super) struct Held {
 impl Reach {
     /// The gravest such warning. The feed's own readings judge that, since the page's may be a step ahead.
     pub(super) fn held(&self) -> Option<Held> {
-        let (now_ms, epochs) = (self.archive.present_ms(), self.place.stage_epochs(&self.archive));
+        let now_ms = self.archive.present_ms();
         let (status, given) = (self.status?, self.given.borrow());
-        let explained = given.course.within(&epochs).stage(&self.place);
         let warnings = given.in_force(now_ms);
         // The pages label every warning by the present status, so an exercise's would pass for real.
         let warnings =
@@ -28,6 +27,8 @@ impl Reach {
         let (stage, warning) = warnings
             .filter_map(|it| Some((it.stage.as_ref()?, it)))
             .max_by_key(|(stage, _)| rank(stage))?;
+        let course = given.course.within(&self.place.stage_epochs(&self.archive));
+        let explained = course.stage(&self.place);
         (Some(rank(stage)) > explained.map(rank)).then(|| Held {
             stage: stage.clone(),
             expires_ms: warning.heading().expires_ms,
