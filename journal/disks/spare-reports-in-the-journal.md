@@ -24,15 +24,16 @@ Only the last was built and measured.
 
 ## What it costs
 
-`scripts/bench-overload` ran four reaches of 30 stations on ext4, at a period of 2.5 s. The old and the new build ran at the same time, on two cores each. These are a witness's figures for each epoch of each reach, over 32 epochs of **one run** each.
+`scripts/bench-overload` ran four reaches of 30 stations on ext4, at a period of 2.5 s. The old and the new build ran at the same time, on two cores each. These are a witness's figures for each epoch of each reach, over 32 epochs, in two runs.
 
 | | Before | After |
 |---|--:|--:|
-| CPU, mean of four witnesses | 25.0 ms | 25.6 ms |
-| Syncs, by `strace` on the fifth | 3.11 | 3.16 |
-| Bytes given to `write` | 13.3 KB | 24.0 KB |
-| Bytes that the system counts as dirtied | 192 KB | 231 KB |
-| A reading's delay, p50 and p99 | 149 and 218 ms | 152 and 212 ms |
+| CPU, mean of four witnesses | 25.0, 25.3 ms | 25.6, 24.5 ms |
+| Syncs, by `strace` on the fifth | 3.11, 3.02 | 3.16, 3.09 |
+| Bytes given to `write` | 13.3, 14.2 KB | 24.0, 23.6 KB |
+| Bytes that the system counts as dirtied | 192, 210 KB | 231, 244 KB |
+| A reading's delay, p50 | 149, 142 ms | 152, 140 ms |
+| The same, p99 | 218, 198 ms | 212, 193 ms |
 
 The syncs grow by the one in 16 epochs. The bytes grow by five times the reports' own 2.2 KB. That is probably the log's padding of larger commits, and its copy of all live values at each change of files.
 
