@@ -9,6 +9,6 @@ The first desk says `NO HISTORY OF r03` of the same file. A desk that is restore
 
 **Cause.** `check` in `operate/backup/history.rs` lists the desk's reaches by their `.pem` files. The authority's backup holds none, and `Reach::fetch` in `joining/enrolment.rs` takes a key only on a witness's proof.
 
-**Fix.** The check lists the reaches by their charters too. `enrol` takes the proof of a key from the relays if no witness gives it, and so do `export`, `status` and the other commands that read from a desk.
+**Fix.** The check lists the reaches by their charters too. `enrol` takes the proof of a closed reach's key from the relays if no witness gives it, and so do `export`, `status` and the other commands that read from a desk.
 
 **Test.** `test_a_restored_desk_says_that_a_backup_lacks_a_closed_reach`.

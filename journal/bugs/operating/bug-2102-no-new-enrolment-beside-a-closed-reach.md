@@ -8,6 +8,6 @@ While a witness of the closed reach still answers, the command works.
 
 **Cause.** `Reach::fetch` in `joining/enrolment.rs` hands out a key only if a witness proves it, or the last enrolment file had it.
 
-**Fix.** `enrol` takes the proof from the relays if no witness gives it. The proof is the witnesses' settled record, so a relay is trusted with nothing.
+**Fix.** `enrol` takes a closed reach's proof from the relays if no witness gives it. The proof is the witnesses' settled record, so a relay is trusted with nothing.
 
 **Test.** `test_a_leaked_enrolment_is_replaced_beside_a_closed_reach`.

@@ -80,8 +80,8 @@ impl Reach {
         Roster::from(self.charter.clone()) == ***register.rosters().charter()
     }
 
-    /// Learns the key by the witnesses' proof, which the other `servers` have too. The desk keeps it,
-    /// and hands it out without a proof only if the `last` enrolment had it for the same charter.
+    /// Learns the key by the witnesses' proof, which for a closed reach may come from `servers`. The desk
+    /// keeps it, and hands it out without a proof only if the `last` enrolment had it for that charter.
     async fn fetch(
         charter: &Path,
         mut courier: Courier,
@@ -91,7 +91,7 @@ impl Reach {
         let (reach, answered) = (courier.reach, courier.ask().await?.answered());
         let pin = charter.with_file_name(format!("{reach}.pem"));
         let mut proved = courier.state().founding.and_then(|it| it.group_key());
-        if proved.is_none() {
+        if proved.is_none() && !courier.register.newest().is_open() {
             // The witnesses of a closed reach may all have left.
             let servers = Vec::from_iter(servers.iter().map(String::as_str));
             proved = proven_key(&courier.client, courier.register.rosters(), &servers).await;
@@ -103,8 +103,8 @@ impl Reach {
             ensure!(
                 proved.is_some() || last.iter().any(gave_it),
                 "no witness proves that {} is the key of {}. If {reach} is being commissioned anew, that \
-                 is the old key: delete it. Otherwise start a witness or a relay that has {reach}, or name \
-                 one with --witnesses or --relays",
+                 is the old key: delete it. Otherwise start a witness, or name one with --witnesses. \
+                 For a closed reach a relay will do",
                 pin.display(),
                 charter.display()
             );

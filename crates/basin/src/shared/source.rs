@@ -250,7 +250,8 @@ impl Reach {
         let relays = Vec::from_iter(relays.map(|it| it.address.clone()));
         let rosters = follow_rosters(&client, known, &relays).await;
         let witnesses = rosters.newest().witnesses.iter().map(|it| &it.http);
-        let servers = Vec::from_iter(witnesses.chain(&relays).map(String::as_str));
+        let relays = relays.iter().filter(|_| !rosters.newest().is_open());
+        let servers = Vec::from_iter(witnesses.chain(relays).map(String::as_str));
         if let Some(key) = proven_key(&client, &rosters, &servers).await {
             self.trust = Trust::Key(Box::new(key));
         }
