@@ -6,6 +6,7 @@
 
 | Entry | About |
 |---|---|
+| [spare-reports-in-the-journal](spare-reports-in-the-journal.md) | A witness's spare reports in its journal |
 | [an-error-is-not-an-absence](an-error-is-not-an-absence.md) | An error is not an absence |
 
 ## The decisions of 0.3.0

@@ -6,6 +6,7 @@
 
 | Entry | About |
 |---|---|
+| [columns-in-doubt](columns-in-doubt.md) | A logger's columns are in doubt after any line that may be a header |
 | [real-loggers-and-unchecked-gauges](real-loggers-and-unchecked-gauges.md) | A station doubts an unchecked gauge, and a logger's rows one by one |
 
 ## The decisions of 0.3.0

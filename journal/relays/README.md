@@ -6,6 +6,7 @@
 
 | Entry | About |
 |---|---|
+| [settings-in-force](settings-in-force.md) | Each epoch is judged by the settings of its time |
 | [proofs-of-a-datum](proofs-of-a-datum.md) | Proofs of a datum |
 | [reports-outlast-their-keepers](reports-outlast-their-keepers.md) | Reports outlast their keepers |
 | [one-lookup-for-each-name](one-lookup-for-each-name.md) | One shared lookup for each name |

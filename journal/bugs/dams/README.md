@@ -34,3 +34,4 @@
 | [1336](bug-1336-a-key-file-raised-the-alarm.md) | A key's file raised the dam's alarm | See the entry |
 | [1440](bug-1440-a-rollback-forgets-the-datum.md) | A dam that is rolled back forgets its datum | See the entry |
 | [1441](bug-1441-a-renamed-dam-passes-over-a-damaged-voucher.md) | A renamed dam passes over its damaged voucher | See the entry |
+| [2222](bug-2222-a-hung-relay-behind-the-cache-costs-two-epochs.md) | A hung relay behind the cache costs a dam two epochs | See the entry |

@@ -66,3 +66,4 @@
 | [2061](bug-2061-stopped-witnesses-lose-a-readings-reports.md) | Witnesses that stop together lose the reports of signed readings | See the entry |
 | [2041](bug-2041-sound-witnesses-stay-parked-after-a-stall.md) | Witnesses with a harmless slow disk park for others' stalls, and stay parked | Open |
 | [2161](bug-2161-a-hung-read-silenced-a-station.md) | A read that hung silenced a station, or a relay | See the entry |
+| [2041](bug-2041-a-slow-disk-was-blamed-for-others-stalls.md) | Witnesses with a harmless slow disk parked for others' stalls, and stayed parked | See the entry |

@@ -69,3 +69,5 @@
 | [2081](bug-2081-a-header-after-its-own-torn-copy.md) | A header that follows its own torn copy makes another column the level (open) | See the entry |
 | [2088](bug-2088-a-header-with-neither-name.md) | A new header with neither name makes another column the level (open) | See the entry |
 | [2140](bug-2140-a-command-reads-the-share.md) | A gauge's command could read the key share | See the entry |
+| [2280](bug-2280-an-upgrade-silences-commands.md) | The upgrade silences every command that makes a file where it runs | See the entry |
+| [2281](bug-2281-a-command-cannot-read-a-replaced-file.md) | A slow command can never read a file that its logger often replaces | See the entry |

@@ -78,3 +78,5 @@
 | [2095](bug-2095-verify-refuses-a-dams-messages-of-quality-6.md) | `verify` refuses a dam's own MQTT messages once one has quality 6 (open) | See the entry |
 | [2181](bug-2181-a-leaver-gives-its-record-up-after-a-day.md) | A station that has left gives its record up after a day | See the entry |
 | [2182](bug-2182-an-order-holds-a-python-stream.md) | An order holds a Python stream until the next page | See the entry |
+| [2220](bug-2220-verify-refuses-the-list-of-latest-readings.md) | `verify` refuses the answer of `/v1/latest` | See the entry |
+| [2221](bug-2221-audit-refuses-a-byte-order-mark.md) | `audit` refuses a file with a byte order mark | See the entry |

@@ -32,3 +32,4 @@
 | [2031](bug-2031-a-witness-stays-parked-after-a-founding.md) | A witness stays parked for minutes after a spell of loss | See the entry |
 | [2040](bug-2040-a-lossy-link-stays-parked.md) | A link that is lossy but not full keeps idle witnesses parked | Open |
 | [2162](bug-2162-a-station-stayed-on-a-slow-link.md) | A station stayed on a first link that was too slow for its epochs | See the entry |
+| [2040](bug-2040-a-lossy-link-parked-for-good.md) | A link that was lossy but not full made idle witnesses park for good | See the entry |

@@ -98,3 +98,5 @@
 | [2150](bug-2150-mismatches-with-outside-specifications.md) | Small mismatches with outside specifications | See the entry |
 | [2160](bug-2160-a-restart-beside-parked-reaches.md) | A restart beside parked reaches failed `/healthz`, and went unnoticed | See the entry |
 | [2163](bug-2163-a-role-aborted-under-its-limits.md) | A relay or witness aborted under a low limit, and did not say why | See the entry |
+| [2151](bug-2151-a-trial-on-a-copy-lost-its-record.md) | A trial on a copy lost the record of an outage | See the entry |
+| [2152](bug-2152-a-dark-reach-held-up-a-change-of-format.md) | One dark reach held up a change of wire format | See the entry |

@@ -74,3 +74,4 @@
 | [1621](bug-1621-a-datum-counts-a-swap-that-must-wait.md) | A datum counts a swap that another one holds up, and the reach goes dark | See the entry |
 | [2062](bug-2062-a-closed-reachs-station-in-without.md) | After a closing, the same `--without` stops every change of witnesses | See the entry |
 | [2123](bug-2123-a-datum-beside-a-rebuild-or-a-closing.md) | A datum beside a rebuild or a closing darkened a reach that signed | See the entry |
+| [2262](bug-2262-a-datum-beside-a-running-heir-darkens-a-reach.md) | A datum beside a running heir still darkens a reach that signs (open) | See the entry |

@@ -59,3 +59,10 @@
 | [2065](bug-2065-a-new-witness-denies-a-closed-reachs-epochs.md) | A witness that joins after a closing gives 404 for that reach's readings | See the entry |
 | [2122](bug-2122-a-removal-went-ahead-of-the-copying.md) | A removal went ahead of the copying of spare reports | See the entry |
 | [2183](bug-2183-an-audit-passes-a-false-datum.md) | `audit` passes a file with a false datum | See the entry |
+| [2240](bug-2240-a-closed-reach-goes-with-its-witnesses.md) | A closed reach goes with its witnesses, if no relay has it | See the entry |
+| [2260](bug-2260-a-stream-from-a-leaver-names-the-old-datum.md) | A Python stream from a leaver gives new levels under the old datum's name (open) | See the entry |
+| [2261](bug-2261-an-audit-calls-a-leavers-true-datums-false.md) | `audit` calls the true datums of a leaver's export false (open) | See the entry |
+| [2263](bug-2263-one-honest-witness-is-no-longer-enough.md) | One honest witness is not always enough for a relay (open) | See the entry |
+| [2264](bug-2264-the-python-client-asks-a-moved-name-at-its-old-address.md) | The Python client asks a source that has moved at its old address (open) | See the entry |
+| [2265](bug-2265-a-python-reach-withholds-what-a-new-one-gives.md) | A Python `Reach` withholds saved readings that a new one gives (open) | See the entry |
+| [2282](bug-2282-a-healthy-witness-has-not-caught-up.md) | A restarted witness passes `/healthz`, and says that it has not caught up | See the entry |
