@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Log, Place, Post, Record};
 use crate::offence::{Offence, require};
-use crate::roster::{Change, MAX_STATIONS, Rosters, Waiver};
+use crate::roster::{MAX_STATIONS, Rosters, Waiver};
 use crate::seats::{Seat, Seats};
 use crate::statement::{Signatures, Signed, Statement};
 
@@ -111,23 +111,12 @@ impl Log {
     /// Whether this record would have it pin a key that the founders have not been shown to sign.
     ///
     /// A reach that was founded up to data format 9 has no proof. So one who comes later, and has not
-    /// been given the key, takes the witnesses' word for it. So does a founder that has lost everything,
-    /// if the authority's own orders show that the reach is so old.
+    /// been given the key, takes the witnesses' word for it.
     pub(super) fn lacks_the_proof_for(&self, rosters: &Rosters, record: &Record) -> bool {
         let Some(founding) = record.state.founding.filter(|_| self.key().is_none()) else {
             return false;
         };
-        let is_a_founder = rosters.charter().station_seat(&self.me).is_some();
-        let was_there = self.head.is_some() || (is_a_founder && !is_older_than_proofs(rosters));
+        let was_there = self.head.is_some() || rosters.charter().station_seat(&self.me).is_some();
         was_there && self.endorsed_key() != Some(founding.key)
     }
-}
-
-/// Founders have signed their keys since this version of the wire format.
-const FIRST_WIRE_VERSION_WITH_PROOFS: u32 = 12;
-
-/// Only a reach that spoke an earlier version is ever ordered to speak that one.
-fn is_older_than_proofs(rosters: &Rosters) -> bool {
-    let mut amendments = rosters.since(1).iter().flat_map(|it| &it.amendment);
-    amendments.any(|it| it.change == Change::WireVersion(FIRST_WIRE_VERSION_WITH_PROOFS))
 }
