@@ -10,6 +10,8 @@ from typing import Any
 FIRST_LOOKUP_S = 12.0
 # Older addresses are still used, while they are looked up again.
 RENEW_S = 5.0
+# A sound name server answers so soon, and an old address that is silent would use up the request.
+QUICK_LOOKUP_S = 0.2
 
 
 class Lookup:
@@ -28,7 +30,8 @@ class Lookup:
     def addresses(self, timeout_s: float) -> list[str]:
         is_due = self._due_s <= time.monotonic() or not self._found
         if is_due and self._is_free.acquire(blocking=False):
-            threading.Thread(target=self._renew, daemon=True).start()
+            (renewal := threading.Thread(target=self._renew, daemon=True)).start()
+            renewal.join(QUICK_LOOKUP_S)
         self._has_ended.wait(self.patience_s())
         has_failed = self._has_ended.is_set() and not self._found
         if has_failed and self._is_free.acquire(timeout=timeout_s):
@@ -36,6 +39,12 @@ class Lookup:
         if not self._found:
             raise OSError(self._fault)
         return self._found
+
+    def others(self, tried: list[str], timeout_s: float) -> list[str]:
+        """The addresses that a running lookup adds to these, since the host may have moved."""
+        if self._is_free.acquire(timeout=max(0, timeout_s)):
+            self._is_free.release()
+        return [it for it in self._found if it not in tried]
 
     def _renew(self) -> None:
         try:

@@ -64,7 +64,7 @@ class ProvedDatums:
                 self._proved = max(self._proved, newest)
             elif self._is_proved(reading.epoch):
                 break
-            elif self._takes_the_sources_word([reading, *others], deadline):
+            elif self._takes_the_sources_word(reading, others, deadline):
                 self._unproved = max(self._unproved, newest if must_ask else -1)
                 break
             elif deadline.has_passed():
@@ -86,16 +86,22 @@ class ProvedDatums:
             return True
         return bool(self._voucher and is_on_its_scale(self._sources, self._voucher, epoch))
 
-    def _takes_the_sources_word(self, readings: list[Reading], deadline: Deadline) -> bool:
+    def _takes_the_sources_word(
+        self, reading: Reading, others: list[Reading], deadline: Deadline
+    ) -> bool:
         """Only if they have never given a proof, as when a reach has been down for long."""
         if (voucher := self._voucher) is None:
             return True
-        since = [it for it in readings if voucher.scale_from_epoch <= it.epoch]
-        agrees = [it.datum == voucher.datum for it in since]
-        is_undisputed = all(agrees) or (any(agrees) and deadline.has_passed())
-        # One lying witness can claim a later roster, so that only delays a reading.
-        is_awaited = self._is_outdated and not deadline.has_passed()
-        return self._proved < 0 and is_undisputed and not is_awaited
+        since = [it for it in [reading, *others] if voucher.scale_from_epoch <= it.epoch]
+        if all(it.datum == voucher.datum for it in since):
+            # One lying witness can claim a later roster, so that only delays a reading.
+            is_credible = deadline.has_passed() or not self._is_outdated
+        else:
+            # An earlier reading says nothing of this one, since the datum may have changed between.
+            is_backed = any(it.datum == voucher.datum for it in since if reading.epoch <= it.epoch)
+            is_renamed = reading.datum != voucher.datum and self._is_outdated
+            is_credible = deadline.has_passed() and is_backed and not is_renamed
+        return self._proved < 0 and is_credible
 
     def _renew(self) -> bool:
         """Returns whether the witnesses know no later roster. If so, no source is awaited."""

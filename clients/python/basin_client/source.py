@@ -103,7 +103,13 @@ class _Timed(AbstractHTTPHandler):
             addresses = lookup.addresses(timeout_s)
         finally:
             deadline.at_s -= max(0, began_s + patience_s - time.monotonic())
-        return connect(addresses, port, timeout_s, *rest)
+        try:
+            return connect(addresses, port, timeout_s, *rest)
+        except OSError:
+            left_s = min(timeout_s, deadline.at_s - time.monotonic())
+            if not (others := lookup.others(addresses, left_s)):
+                raise
+        return connect(others, port, timeout_s, *rest)
 
     def do_open(self, http_class: Any, req: Request, **options: Any) -> HTTPResponse:
         def connection(host: str, **options: Any) -> HTTPConnection:

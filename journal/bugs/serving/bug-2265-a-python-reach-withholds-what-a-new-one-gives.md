@@ -7,6 +7,8 @@ A new `Reach` gives the same readings from the same station, and so did the earl
 
 **Cause.** A station serves no reports, so only the witnesses can prove a scale. The sources' word is taken only while there has never been a proof.
 
-**Fix to try.** Let a station serve the reports of its newest reading, or say in the README that a stream needs a relay or a witness among its sources.
+**No fix in the client is possible.** Such a station gives a genuine reading, an old voucher and no word of the witnesses. A liar that hides a calibration gives the same bytes. To take its word would bring back [bug 1923](bug-1923-a-stream-misses-a-small-change-of-datum.md), a wrong answer, so the wait stays. The README now asks for a relay or a witness among the sources.
 
-**Test.** None yet.
+**Fix to try.** Let a station keep and serve the reports of its newest reading. That has not been built.
+
+**Test.** `test_known_issue_a_stations_saved_reading_is_given_without_witnesses`.
