@@ -1,4 +1,4 @@
-"""A station that has left still serves every reading, but keeps the voucher of its last days."""
+"""A station that has left still serves every reading, and the voucher that proves its datum."""
 
 import subprocess
 import sys
@@ -50,7 +50,6 @@ def change_the_datum(basin: SmallBasin) -> None:
 
 
 def stream_across_the_change(basin: SmallBasin, source: str) -> None:
-    """A stream that waits gives no wrong answer, and so passes."""
     program = f"""
 import basin_client, signal
 signal.alarm(60)
@@ -66,9 +65,9 @@ for reading in reach.stream():
     with running(sys.executable, "-B", "-c", program, **options) as stream:
         assert stream.stdout.readline()
         change_the_datum(basin)
-        if stream.stdout.read().strip() not in ("", "NEW"):
+        if stream.stdout.read().strip() != "NEW":
             raise FalseDatum
-        assert stream.wait() <= 0
+        assert stream.wait() == 0
 
 
 def export_and_audit(basin: SmallBasin, source: str) -> None:
@@ -77,11 +76,10 @@ def export_and_audit(basin: SmallBasin, source: str) -> None:
     audit = run("audit", "--key", key_file(basin), "--part", "-", given=export.stdout)
     if b"another datum" in audit.stderr:
         raise FalseAccusation
-    assert audit.returncode == 0
+    assert (export.returncode, audit.returncode) == (0, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=FalseDatum, reason="earlier readings count as agreement")
-def test_known_issue_a_stream_from_a_leaver_names_no_false_datum(basin: SmallBasin) -> None:
+def test_a_stream_from_a_leaver_names_no_false_datum(basin: SmallBasin) -> None:
     stream_across_the_change(basin, LEAVER)
 
 
@@ -89,8 +87,7 @@ def test_a_stream_from_a_member_names_no_false_datum(basin: SmallBasin) -> None:
     stream_across_the_change(basin, MEMBER)
 
 
-@pytest.mark.xfail(strict=True, raises=FalseAccusation, reason="its voucher is an old one")
-def test_known_issue_an_export_from_a_leaver_passes_the_audit(basin: SmallBasin) -> None:
+def test_an_export_from_a_leaver_passes_the_audit(basin: SmallBasin) -> None:
     export_and_audit(basin, LEAVER)
 
 

@@ -23,7 +23,7 @@ use tokio::time::sleep;
 use crate::follow::rest_after;
 use crate::pins::Pins;
 use crate::reach::{Fault, Reach, Services};
-use crate::{RelayError, mend, present, seek};
+use crate::{RelayError, mend, present, seek, voucher};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -86,7 +86,7 @@ async fn attend(reach: Arc<Reach>, source: String) {
     let poll = async {
         // Nothing follows the last page, and a question in every period would cost data for ever.
         while !(reach.archive.is_final() && reach.archive.keyed().is_some()) {
-            match learn_rosters_and_key(&reach, &source).await {
+            match learn_rosters_and_proofs(&reach, &source).await {
                 Ok(()) => sleep(period(&reach)).await,
                 Err(fault) => rest_after(fault, &reach, &source, period(&reach)).await,
             }
@@ -95,7 +95,7 @@ async fn attend(reach: Arc<Reach>, source: String) {
     tokio::join!(poll, mend::run(&reach, &source));
 }
 
-async fn learn_rosters_and_key(reach: &Arc<Reach>, source: &str) -> Result<(), Fault> {
+async fn learn_rosters_and_proofs(reach: &Arc<Reach>, source: &str) -> Result<(), Fault> {
     let client = &reach.services.client;
     loop {
         let known = reach.newest_roster();
@@ -113,5 +113,6 @@ async fn learn_rosters_and_key(reach: &Arc<Reach>, source: &str) -> Result<(), F
         let _turn = reach.turn.lock().await;
         reach.admit_key(proof.0).await?;
     }
-    Ok(())
+    // Clients prove the datum of its readings by the voucher.
+    voucher::fetch(reach, source).await
 }

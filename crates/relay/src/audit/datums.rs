@@ -104,7 +104,7 @@ pub enum Proved {
 
 /// The parts of a file's proof so far.
 #[derive(Default)]
-pub(super) struct Proof {
+pub(crate) struct Proof {
     last: Option<Link>,
     /// The date of the first roster, and of each that changes the datum.
     datums: Vec<(Epoch, Option<DatumName>)>,
@@ -134,11 +134,20 @@ impl Proof {
         Ok(())
     }
 
-    /// Fails unless every run of readings is on the datum that the rosters give it.
-    pub fn judge(&self, named: &[Run], last: Option<&SignedReading>) -> Result<Proved, AuditError> {
+    /// Fails if a reading is on another datum than the rosters prove. Also returns the first epoch
+    /// that is on another than the last roster's, where a later roster may have changed it.
+    pub fn judge(
+        &self,
+        Runs(named): &Runs,
+        last: Option<&SignedReading>,
+    ) -> Result<(Proved, Option<Epoch>), AuditError> {
         let (Some(link), Some((voucher, answers)), Some(last)) = (&self.last, &self.end, last)
         else {
-            return Ok(Proved::Nothing);
+            return Ok((Proved::Nothing, named.iter().find_map(|it| it.datum.and(Some(it.first)))));
+        };
+        let proved = match link.is_the_last_for(last, voucher, answers) {
+            true => Proved::All,
+            false => Proved::Through(link.from_epoch),
         };
         for run in named {
             let at = self.datums.partition_point(|(from_epoch, _)| *from_epoch <= run.first);
@@ -146,19 +155,37 @@ impl Proof {
             let mut covering = self.datums[at..].iter().take_while(|it| it.0 <= run.last);
             if let Some((from_epoch, _)) = covering.find(|it| !DatumName::are_same(it.1, run.datum))
             {
-                return Err(AuditError::FalseDatum(run.first.max(*from_epoch)));
+                let epoch = run.first.max(*from_epoch);
+                return match proved {
+                    Proved::Through(date) if date < epoch => Ok((proved, Some(epoch))),
+                    _ => Err(AuditError::FalseDatum(epoch)),
+                };
             }
         }
-        Ok(match link.is_the_last_for(last, voucher, answers) {
-            true => Proved::All,
-            false => Proved::Through(link.from_epoch),
-        })
+        Ok((proved, None))
     }
 }
 
-/// Readings that the file gives on one datum, with no epoch between them that lacks a reading.
-pub(super) struct Run {
+/// Readings that a file gives on one datum, with no epoch between them that lacks a reading.
+pub struct Run {
     pub first: Epoch,
     pub last: Epoch,
     pub datum: Option<DatumName>,
+}
+
+/// All of a file's readings, in order.
+#[derive(Default)]
+pub struct Runs(pub Vec<Run>);
+
+impl Runs {
+    pub fn push(&mut self, next: Run) {
+        match self.0.last_mut().filter(|it| it.last + 1 == next.first && it.datum == next.datum) {
+            Some(run) => run.last = next.last,
+            None => self.0.push(next),
+        }
+    }
+
+    pub fn name_a_datum(&self) -> bool {
+        self.0.iter().any(|it| it.datum.is_some())
+    }
 }

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::stretch::Lines;
 use super::{Export, PAGE_POLL, PATIENCE};
-use crate::audit::datums::{Link, Part, nonce_after};
+use crate::audit::datums::{Link, Part, Proof, Runs, nonce_after};
 
 /// A roster's first reading can come before its voucher.
 const VOUCHER_PATIENCE: Duration = Duration::from_secs(6);
@@ -25,16 +25,16 @@ pub struct Tail<W> {
     /// The last two stretches, since the very last may have one line only.
     held: VecDeque<Vec<u8>>,
     readings: Option<RangeInclusive<SignedReading>>,
-    names_a_datum: bool,
+    runs: Runs,
 }
 
 impl<W: Write> Tail<W> {
     pub fn of(out: W) -> Self {
-        Self { out, held: VecDeque::new(), readings: None, names_a_datum: false }
+        Self { out, held: VecDeque::new(), readings: None, runs: Runs::default() }
     }
 
     pub fn push(&mut self, lines: &mut Lines) -> io::Result<()> {
-        self.names_a_datum |= lines.names_a_datum;
+        lines.runs.0.drain(..).for_each(|it| self.runs.push(it));
         if let Some(new) = &lines.readings {
             self.readings = Some(*self.readings.as_ref().unwrap_or(new).start()..=*new.end());
         }
@@ -45,10 +45,12 @@ impl<W: Write> Tail<W> {
 
     /// Returns whether it has a proof of every datum that it names.
     pub async fn finish(mut self, export: &Export, client: &Client) -> io::Result<bool> {
+        let names_a_datum = self.runs.name_a_datum();
         // Without the rosters, only a voucher can show that a server has left a datum out.
-        let readings = self.readings.filter(|_| self.names_a_datum || export.rosters.is_none());
+        let readings = self.readings.filter(|_| names_a_datum || export.rosters.is_none());
+        let last = readings.as_ref().map(|it| *it.end());
         let proof = match readings {
-            Some(readings) => export.prove(client, readings, self.names_a_datum).await,
+            Some(readings) => export.prove(client, readings, names_a_datum).await,
             None => None,
         };
         let text = Vec::from(self.held).concat();
@@ -67,7 +69,11 @@ impl<W: Write> Tail<W> {
             writeln!(self.out, ",\"{}\":{}}}", Part::FIELD, serde_json::json!(part.encode()))?;
         }
         self.out.flush()?;
-        Ok(!parts.is_empty() || !self.names_a_datum)
+        // A server whose voucher is old gives a proof that does not reach its newest datum.
+        let mut proof = Proof::default();
+        let mut parts = parts.into_iter();
+        Ok(parts.all(|it| proof.take(it, &export.key, Some(export.reach)).is_ok())
+            && matches!(proof.judge(&self.runs, last.as_ref()), Ok((_, None))))
     }
 }
 

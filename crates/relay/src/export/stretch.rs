@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use super::{Export, STRETCH_EPOCHS};
 use crate::Verifier;
+use crate::audit::datums::{Run, Runs};
 use crate::audit::is_page_due;
 
 /// What is known of some whole pages' epochs, or of the last few.
@@ -33,7 +34,7 @@ pub struct Lines {
     pub closed: BTreeSet<Epoch>,
     /// The first and the last.
     pub readings: Option<RangeInclusive<SignedReading>>,
-    pub names_a_datum: bool,
+    pub runs: Runs,
 }
 
 impl Lines {
@@ -109,8 +110,9 @@ impl Stretch {
         for epochs in self.page_epochs() {
             let outcomes = Vec::from_iter(epochs.clone().map(json));
             outcomes.iter().for_each(|outcome| lines.push(outcome));
-            lines.names_a_datum |= outcomes.iter().any(|it| it.datum.is_some());
-            for signed in outcomes.iter().filter_map(OutcomeJson::signed_reading) {
+            for outcome @ &OutcomeJson { epoch, datum, .. } in &outcomes {
+                let Some(signed) = outcome.signed_reading() else { continue };
+                lines.runs.push(Run { first: epoch, last: epoch, datum });
                 lines.readings = Some(lines.readings.map_or(signed, |it| *it.start())..=signed);
             }
             if let Some(signed) = self.pages.get(epochs.start()) {

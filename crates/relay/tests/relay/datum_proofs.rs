@@ -5,7 +5,7 @@ use basin_protocol::roster::{Calibration, Table};
 use basin_reading::Epoch;
 use basin_relay::audit::datums::{Part, Proved};
 use basin_relay::audit::{AuditError, Extent, Flaw, audit};
-use basin_relay::export::Export;
+use basin_relay::export::{Export, ExportError};
 use serde_json::{Value, json};
 
 use crate::panel::Word;
@@ -40,7 +40,10 @@ async fn exported(vouched: u64, answering: usize) -> (Rig, Vec<Value>) {
         rosters: None,
     };
     let mut text = Vec::new();
-    export.write_to(&mut text).await.unwrap();
+    match export.write_to(&mut text).await {
+        Err(ExportError::UnprovedDatums) if vouched < 2 => {}
+        written => assert!(written.is_ok() && vouched == 2, "{written:?}"),
+    }
     let lines = serde_json::Deserializer::from_slice(&text).into_iter().map(Result::unwrap);
     (rig, lines.collect())
 }
@@ -120,4 +123,16 @@ async fn an_export_without_the_witnesses_word_says_how_far_its_datums_are_proved
     assert_eq!(verdict(&rig, Extent::Whole, &lines).unwrap(), through(&rig, 100));
     let hidden = renamed(&hidden, behind.first_epoch + 100..Epoch::MAX, Some("NGVD29"));
     assert_eq!(verdict(&behind, Extent::Whole, &hidden).unwrap(), through(&behind, 40));
+}
+
+#[tokio::test]
+async fn an_export_with_an_old_voucher_fails_and_its_later_datum_is_unproved_and_not_false() {
+    let (rig, lines) = exported(1, 5).await;
+    let (vouched, changed) = (rig.first_epoch + 40, rig.first_epoch + 100);
+    let error = verdict(&rig, Extent::Whole, &lines).unwrap_err();
+    assert!(matches!(error, AuditError::UnprovedDatum(it) if it == changed), "{error}");
+    assert_eq!(verdict(&rig, Extent::Part, &lines).unwrap(), Proved::Through(vouched));
+    let lines = renamed(&lines, vouched..changed, Some("NAVD88"));
+    let error = verdict(&rig, Extent::Part, &lines).unwrap_err();
+    assert!(matches!(error, AuditError::FalseDatum(it) if it == vouched), "{error}");
 }
