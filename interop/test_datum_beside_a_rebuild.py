@@ -2,7 +2,6 @@
 
 import contextlib
 
-import pytest
 from basincheck.rig.basin import RigError
 
 from test_lists_with_datums import lose, order, steady, to_datum
@@ -12,8 +11,7 @@ class Darkened(Exception):
     """The reach signed before the list, and signs nothing after it."""
 
 
-@pytest.mark.xfail(strict=True, raises=Darkened, reason="running heirs end the wait for gauges")
-def test_known_issue_a_datum_beside_a_running_heir_darkens_no_reach(tmp_path):
+def test_a_datum_beside_a_running_heir_darkens_no_reach(tmp_path):
     with steady(tmp_path, stations=5) as basin:
         order(basin, to_datum("OLD", 1, 2, 3, 4, 5))
         lose(basin, "r01-s02", "r01-s05")

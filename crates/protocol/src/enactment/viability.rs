@@ -69,7 +69,7 @@ impl Review<'_> {
 
     /// Enough stations of the next roster must have levels, and so must each newcomer. No later swap
     /// counts, since it may wait, lapse or be cancelled, and leave the reach dark. But a rebuild must not be
-    /// held up, so its running heirs count, and nothing is waited for once they all run.
+    /// held up if it can make the reach sign, so its running heirs count.
     pub(super) fn judge_gauges(
         &self,
         (step, index): (&Step, u8),
@@ -77,9 +77,6 @@ impl Review<'_> {
     ) -> Result<(), Wait> {
         let (running, absent): (Vec<_>, Vec<_>) = (self.heirs_behind((step, index)).into_iter())
             .partition(|it| self.word_of(&it.key).is_some());
-        if absent.is_empty() && !running.is_empty() {
-            return Ok(());
-        }
         let has_a_level = |it: &Member| self.word_of(&it.key).is_some_and(Ready::has_a_level);
         let able = next.stations.iter().filter(|it| !it.is_vacant());
         let (reporting, mut silent): (Vec<_>, Vec<_>) =
