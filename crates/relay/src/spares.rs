@@ -17,6 +17,7 @@ use basin_archive::{Archive, ReportFiles, lock};
 use basin_protocol::roster::Rosters;
 use basin_protocol::seats::{Seat, Seats};
 use basin_reading::Epoch;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -75,6 +76,23 @@ impl Copying {
             // A fault in one must not keep it from the other.
             logged => self.take_the_files(client, rosters, witness).await.and(logged),
         }
+    }
+
+    /// Returns whether it holds enough reports of this epoch to prove its scale, after asking for them if need be.
+    pub async fn take_a_bracket(&self, client: &Client, rosters: &Rosters, epoch: Epoch) -> bool {
+        let is_held = async || {
+            let archive = self.archive.clone();
+            spawn_blocking(move || archive.bracket(epoch).is_some()).await.unwrap_or_default()
+        };
+        let ask = |it| self.take_window(client, rosters, it, epoch..=epoch);
+        let witnesses = rosters.newest().witnesses.iter();
+        let mut answers = FuturesUnordered::from_iter(witnesses.map(|it| ask(&it.http)));
+        while !is_held().await {
+            if answers.next().await.is_none() {
+                return false;
+            }
+        }
+        true
     }
 
     /// The files lack the late reports of older epochs, and a relay has passed those of the others.
@@ -143,13 +161,24 @@ impl Copying {
             let (own, known) = (self.clone(), rosters.clone());
             for window in spawn_blocking(move || own.windows_with_gaps(&known, epochs)).await? {
                 sleep(PAUSE).await;
-                let query = format!("{path}?from={}&to={}&raw=yes", window.start(), window.end());
-                let answer: Vec<ReportsJson> = client.get_json(witness, &query).await?;
-                let (own, known) = (self.clone(), rosters.clone());
-                spawn_blocking(move || own.take_answer(&known, window, &answer)).await??;
+                self.take_window(client, rosters, witness, window).await?;
             }
         }
         Ok(())
+    }
+
+    async fn take_window(
+        &self,
+        client: &Client,
+        rosters: &Rosters,
+        witness: &str,
+        window: RangeInclusive<Epoch>,
+    ) -> Result<(), Untaken> {
+        let (reach, from, to) = (self.archive.reach(), window.start(), window.end());
+        let path = format!("/v1/reaches/{reach}/reports?from={from}&to={to}&raw=yes");
+        let answer: Vec<ReportsJson> = client.get_json(witness, &path).await?;
+        let (own, known) = (self.clone(), rosters.clone());
+        spawn_blocking(move || own.take_answer(&known, window, &answer)).await?
     }
 
     fn take_answer(

@@ -3,6 +3,7 @@
 
 mod changeover;
 mod figures;
+mod last_reports;
 mod lost_history;
 mod programs;
 mod pruning;
@@ -47,6 +48,7 @@ pub fn start(role: Role, config: &Path) -> Result<Upkeep> {
             never = pruning::run(&client, &upkeep) => match never {},
             never = receipts::run(&client, &upkeep, &config), if role == Role::Witness => match never {},
             never = spares::run(&client, &upkeep), if role == Role::Witness => match never {},
+            never = last_reports::run(&client, &upkeep), if role == Role::Witness => match never {},
             never = lost_history::run(&client, &upkeep, &config), if role == Role::Witness => match never {},
             () = changeover::wait(role, &client, &upkeep) => programs.change_to_next(),
         }
