@@ -13,8 +13,8 @@ use super::Flaw;
 use super::datums::Part;
 use crate::Verifier;
 
-/// Several times the longest page.
-const MAX_LINE_BYTES: u64 = 256 * 1024;
+/// An export of one page spreads all later rosters over 73 lines, which then hold about 25,000.
+const MAX_LINE_BYTES: u64 = 4 << 20;
 /// A batch ends at either of these. Both are about six hours of history.
 const BATCH_BYTES: usize = 1 << 20;
 const BATCH_LINES: usize = 4096;

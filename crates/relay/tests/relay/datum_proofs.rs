@@ -1,7 +1,7 @@
 //! An export proves its datums, and an audit refuses any others.
 
 use basin_api::wire::Encoded;
-use basin_protocol::roster::{Calibration, Table};
+use basin_protocol::roster::{Calibration, Change, Table};
 use basin_reading::Epoch;
 use basin_relay::audit::datums::{Part, Proved};
 use basin_relay::audit::{AuditError, Extent, Flaw, audit};
@@ -17,12 +17,25 @@ const CHANGES: [(u64, &str); 2] = [(40, "NGVD29"), (100, "NAVD88")];
 
 /// The server has the voucher of this generation, and so many of five witnesses answer it.
 async fn exported(vouched: u64, answering: usize) -> (Rig, Vec<Value>) {
+    exported_before(0, 0..Epoch::MAX, vouched, answering).await
+}
+
+/// So many further orders follow the changes. The export is of these epochs, counted from the first.
+async fn exported_before(
+    orders: u64,
+    asked: std::ops::Range<Epoch>,
+    vouched: u64,
+    answering: usize,
+) -> (Rig, Vec<Value>) {
     let mut rig = Rig::of(Group::unhurried(), EPOCHS, 5);
     let first = rig.first_epoch;
     for (after, name) in CHANGES {
         let table = |it| (identity(it).key(), Table::try_from(vec![(0, 5), (1, 6)]).ok());
         let (datum, tables) = (name.to_owned().try_into().ok(), (1..=30).map(table).collect());
         rig.amend(first + after, Calibration { datum, tables, ..Calibration::default() }.into());
+    }
+    for order in 0..orders {
+        rig.amend(first + EPOCHS + order, Change::Settings(rig.rosters.charter().settings));
     }
     rig.start(0..1);
     let server = &rig.witnesses[0];
@@ -40,9 +53,10 @@ async fn exported(vouched: u64, answering: usize) -> (Rig, Vec<Value>) {
         rosters: None,
     };
     let mut text = Vec::new();
-    match export.write_to(&mut text).await {
+    let asked = first + asked.start..first.saturating_add(asked.end);
+    match export.write_pages_of(asked, &mut text, |_, _| {}).await {
         Err(ExportError::UnprovedDatums) if vouched < 2 => {}
-        written => assert!(written.is_ok() && vouched == 2, "{written:?}"),
+        written => assert!(written.is_ok() && vouched >= 2, "{written:?}"),
     }
     let lines = serde_json::Deserializer::from_slice(&text).into_iter().map(Result::unwrap);
     (rig, lines.collect())
@@ -135,4 +149,11 @@ async fn an_export_with_an_old_voucher_fails_and_its_later_datum_is_unproved_and
     let lines = renamed(&lines, vouched..changed, Some("NAVD88"));
     let error = verdict(&rig, Extent::Part, &lines).unwrap_err();
     assert!(matches!(error, AuditError::FalseDatum(it) if it == vouched), "{error}");
+}
+
+#[tokio::test]
+async fn a_short_export_passes_the_audit_though_many_rosters_follow_it() {
+    const ORDERS: u64 = 300;
+    let (rig, lines) = exported_before(ORDERS, EPOCHS - 1..EPOCHS, 2 + ORDERS, 5).await;
+    assert_eq!(verdict(&rig, Extent::Part, &lines).unwrap(), Proved::All);
 }
