@@ -283,7 +283,6 @@ def test_a_command_that_gives_no_fresh_value_gives_no_level(station_file):
 
 def test_a_hung_command_is_killed_with_its_children(station_file):
     config_file = station_file(script("sleep 100 & echo $! > child; wait", timeout_ms=1000))
-    config_file.with_name("child").touch()
     with samples(config_file, every_ms=60_000) as lines:
         assert "longer than `timeout_ms`" in next(lines)
         child = Path("/proc", config_file.with_name("child").read_text().strip(), "cwd")
@@ -292,7 +291,6 @@ def test_a_hung_command_is_killed_with_its_children(station_file):
 
 def test_a_hung_command_ends_with_a_process_that_is_killed(station_file):
     config_file = station_file(script("echo $$ > child; sleep 100", timeout_ms=99_000))
-    config_file.with_name("child").touch()
     with samples(config_file):
         pid = wait_for("the command", config_file.with_name("child").read_text).strip()
         time.sleep(1)
@@ -436,6 +434,9 @@ def test_a_wrong_byte_order_that_nobody_has_checked_gives_no_level(gauge, statio
 
 
 def test_a_gauges_command_cannot_read_the_stations_secrets(station_file):
-    sensor = script("echo $(head -c1 identity.key | wc -c) $(date +%s)")
-    with samples(station_file(sensor)) as lines:
+    text = "echo $(head -c1 ../identity.key | wc -c) $(date +%s)"
+    config_file = station_file(script(text, dir="work", confined=True))
+    config_file.with_name("work").mkdir()
+    with samples(config_file) as lines:
+        assert next(lines) == "0 mm"
         assert not soon(lines, "1000 mm")

@@ -67,10 +67,13 @@ def booted(root):
 GAUGE = """[sensor]
 kind = "command"
 command = ["sh", "-c", '''
+    cd ..
     for it in identity.key $(find data -type f) ../r01-s0?/identity.key /proc/$PPID/task/*/mem; do
         ! (true <$it) 2>/dev/null || exit 1
     done
-    echo $(cat level) $(date +%s)''']
+    echo $(cat work/level) $(date +%s)''']
+dir = "work"
+confined = true
 scale_mm = 1.0
 offset_mm = 0
 valid = [0.0, 9000.0]
@@ -94,7 +97,8 @@ def test_every_role_runs_as_a_service_and_comes_back_after_a_kill_and_a_reboot(r
         for name in NODES["station"]:
             config = root / "var/lib/basin/nodes" / name / "config.toml"
             config.write_text(config.read_text().partition("[sensor]")[0] + GAUGE)
-            config.with_name("level").write_text("1234")
+            config.with_name("work").mkdir()
+            (config.with_name("work") / "level").write_text("1234")
         for role, names in NODES.items():
             for name in names:
                 start(shell, role, name)

@@ -19,3 +19,5 @@
 **Tests.** `a_command_reaches_its_own_files_and_no_secret_by_any_way`, `a_file_that_is_replaced_as_the_command_starts_costs_no_level`, `test_a_gauges_command_cannot_read_the_stations_secrets`, and the gauges of `interop/packages/test_systemd.py`, under the real unit.
 
 **Cost.** A thread and a shell more for each sample. A command can make no new file in the station's own directory, which `basin check` says. Without Landlock the hole stays, and `basin check` says that too.
+
+Since [bug 2280](bug-2280-an-upgrade-silences-commands.md), only a command with `confined = true` is confined.

@@ -11,6 +11,15 @@ By the code, the old unit's filter refuses Landlock until the station next resta
 
 **Cause.** The confinement gives no right to make files in the station's directory. `basin check` prints a note for every command that runs there, and returns 0. Readiness and the update script go by that status.
 
-**A fix to try.** Have `check` run the command once, confined, and if that fails once more unconfined. It fails if only the second works, so the order waits with `not ready for wire format 13`. A command may hold a serial port that the station is using, so a surer way is to confine only where the configuration says so, which `join` then writes. Add a step to the changelog in either case.
+**Fix.** A command is confined only where its configuration says `confined = true`, so those of 0.3.0 run as before. `basin join` writes that for a new station whose command has a directory of its own.
 
-**Test.** `test_known_issue_a_command_with_a_scratch_file_works_or_fails_the_check`.
+| Option | Result |
+|---|---|
+| `check` runs the command, and fails if it works only unconfined | Rejected. The station may be using the command's serial port, and one run does not show a file that is made once a day. The old unit also hides Landlock from that run |
+| Run a command unconfined after it has failed confined | Rejected. A hostile command need only fail once |
+| Confine every command that has a `dir` of its own | Rejected for stations that run already. Such a command may still make a file in the station's directory |
+| **A setting, which `join` writes** | Chosen |
+
+**Cost.** Bug 2140 stays open at an upgraded station until its keeper sets the key, and at a new one whose command runs in the station's directory. `basin check` and the log say so.
+
+**Tests.** `test_a_command_with_a_scratch_file_goes_on_working` and `test_join_confines_a_new_command_that_has_a_directory_of_its_own`.

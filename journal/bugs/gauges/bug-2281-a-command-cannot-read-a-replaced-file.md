@@ -7,6 +7,7 @@ gauges.md says that a command can read a logger's file there, and the note of `b
 
 **Cause.** Each rule is for the inode that the name had when the run began. A failed run is repeated once, and the repeat loses the same race.
 
-**A fix to try.** That of bug 2280. No rule can cover the directory's future files without covering its secrets, unless the secrets move.
+**Fix.** The commands of 0.3.0 are not confined (bug 2280). A confined command must have a `dir` without the station's files, and one rule covers all that ever appears there. Any other `dir` is refused with the reason.
+No rule can cover the future files of the station's directory without covering its secrets, so a confined command that looks there still meets the race. The manual says so.
 
-**Test.** `test_known_issue_a_slow_command_reads_a_file_that_is_often_replaced`.
+**Tests.** `test_a_slow_command_reads_a_file_that_is_often_replaced` and `test_a_confined_command_is_refused_a_directory_of_the_stations`.

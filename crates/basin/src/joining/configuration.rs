@@ -44,9 +44,11 @@ impl Options {
         let given = self.given(role, name)?;
         if path.exists() {
             let (kept, file) = (read_toml::<Table>(path)?, path.display());
+            let mut confined = given.clone();
+            confine_a_command(&mut confined, path)?;
             for (key, value) in &given {
                 ensure!(
-                    kept.get(key) == Some(value),
+                    kept.get(key) == Some(value) || kept.get(key) == confined.get(key),
                     "{file} is there already, with another `{key}`. To change that, edit the file and restart {name}"
                 );
             }
@@ -62,6 +64,7 @@ impl Options {
         ensure!(given.contains_key(key), "a new {role} needs {option}");
         let mut config = self.defaults(role, name, enrolment)?;
         config.extend(given);
+        confine_a_command(&mut config, path)?;
         write_toml(path, &config)
     }
 
@@ -116,6 +119,18 @@ impl Options {
             },
         })
     }
+}
+
+/// A new station's command is confined if it has a directory of its own, unless the site says otherwise.
+fn confine_a_command(config: &mut Table, path: &Path) -> Result<()> {
+    let Some(Value::Table(sensor)) = config.get_mut("sensor") else { return Ok(()) };
+    let site = path::absolute(path)?.with_file_name("");
+    let site = site.canonicalize().unwrap_or(site);
+    let dir = sensor.get("dir").and_then(Value::as_str).map(|it| site.join(it).canonicalize());
+    if dir.is_some_and(|it| it.is_ok_and(|dir| !site.starts_with(dir))) {
+        sensor.entry("confined").or_insert(true.into());
+    }
+    Ok(())
 }
 
 /// Adds the enrolment's relays to the list at `key`, and leaves the rest of the file as it was written.

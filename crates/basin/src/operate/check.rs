@@ -171,14 +171,9 @@ impl Findings {
             self.notes.extend(file.and_then(|mut it| it.take_warning()));
         }
         if let SensorConfig::Command(sensor) = &config.sensor {
-            self.notes.extend(Confinement::obstacle().map(|it| format!("`sensor.command`: {it}")));
-            if Confinement::of(config, &sensor.dir).forbids_new_files() {
-                self.notes.push(
-                    "`sensor.dir`: it holds the station's secrets, so the command can make no new file \
-                     there. If it makes any, give it a directory of its own"
-                        .into(),
-                );
-            }
+            self.notes
+                .extend(Confinement::warning(sensor).map(|it| format!("`sensor.command`: {it}")));
+            self.of("sensor.dir", Confinement::of(config, sensor));
             self.of(
                 "sensor.command",
                 sensor.command.iter().take(1).try_for_each(|it| check_program(it, &sensor.dir)),

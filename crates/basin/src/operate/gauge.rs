@@ -50,7 +50,7 @@ pub async fn run(args: Args) -> Result<()> {
             return print(&args, &config, sample_mm).await;
         }
         SensorConfig::Sdi12(it) => SlowGauge::sdi12(it, None),
-        SensorConfig::Command(it) => SlowGauge::command(it, &config),
+        SensorConfig::Command(it) => SlowGauge::command(it, &config)?,
         SensorConfig::Modbus(it) => {
             let order = ByteOrder::of(&it, &config);
             let mut gauge = ModbusGauge::new(it, None).checking(order);

@@ -172,6 +172,10 @@ pub struct CommandConfig {
     /// Where it runs.
     #[serde(default = "beside_the_file")]
     pub dir: PathBuf,
+    /// Keeps it from the station's secrets. Off unless set, since a command that was written for an
+    /// earlier release may need what that forbids. See the journal's bug 2280.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub confined: bool,
     pub scale_mm: f64,
     pub offset_mm: i32,
     pub valid: [f64; 2],

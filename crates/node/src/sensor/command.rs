@@ -25,35 +25,31 @@ const GATE: &str = r#"read _ && exec "$@" </dev/null"#;
 
 pub(super) async fn measure(
     config: &CommandConfig,
-    confinement: &Confinement,
+    confinement: Option<&Confinement>,
 ) -> Result<Measurement> {
+    let Some(confinement) = confinement else { return measure_once(config, None).await };
     let (allowed, began) = (confinement.allowed(), Instant::now());
-    let measured = measure_once(config, confinement, &allowed).await;
+    let measured = measure_once(config, Some((confinement, &allowed))).await;
     if measured.is_ok() || began.elapsed().as_millis() >= config.timeout_ms.into() {
         return measured;
     }
     // A logger may have replaced its file since the rules were made.
     match confinement.allowed() {
         now if now == allowed => measured,
-        now => measure_once(config, confinement, &now).await,
+        now => measure_once(config, Some((confinement, &now))).await,
     }
 }
 
 async fn measure_once(
     config: &CommandConfig,
-    confinement: &Confinement,
-    allowed: &Allowed,
+    rules: Option<(&Confinement, &Allowed)>,
 ) -> Result<Measurement> {
-    let line = run(config, confinement, allowed).await.context("the command failed")?;
+    let line = run(config, rules).await.context("the command failed")?;
     let (value, time_ms) = parse(&line).context("the command printed no value and time")?;
     Ok(Measurement { level_mm: config.scale().level_mm(value)?, time_ms })
 }
 
-async fn run(
-    config: &CommandConfig,
-    confinement: &Confinement,
-    allowed: &Allowed,
-) -> Result<String> {
+async fn run(config: &CommandConfig, rules: Option<(&Confinement, &Allowed)>) -> Result<String> {
     let mut command = Command::new("/bin/sh");
     command.args(["-c", GATE, "cannot start"]).args(&config.command);
     command.current_dir(&config.dir).process_group(0);
@@ -63,10 +59,14 @@ async fn run(
     watcher.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
     let mut watcher = watcher.spawn().context("cannot start /bin/sh to watch it")?;
     let runtime = tokio::runtime::Handle::current();
-    let mut child = confinement.spawn(allowed, || {
+    let mut spawn = || {
         let _inside = runtime.enter();
         command.spawn().with_context(|| format!("cannot start in {}", config.dir.display()))
-    })?;
+    };
+    let mut child = match rules {
+        Some((confinement, allowed)) => confinement.spawn(allowed, spawn)?,
+        None => spawn()?,
+    };
     if let Some((input, group)) = watcher.stdin.as_mut().zip(child.id()) {
         input.write_all(format!("{group}\n").as_bytes()).await.ok();
     }
@@ -171,7 +171,7 @@ mod tests {
 
     async fn confined(config: &CommandConfig) -> Result<String> {
         let confinement = Confinement::in_dir(&config.dir);
-        run(config, &confinement, &confinement.allowed()).await
+        run(config, Some((&confinement, &confinement.allowed()))).await
     }
 
     #[tokio::test]
@@ -227,7 +227,7 @@ mod tests {
             std::fs::write(level, "3 60").unwrap();
         };
         let confinement = Confinement::in_dir(dir.path());
-        let both = async { tokio::join!(measure(&config, &confinement), logger).0 };
+        let both = async { tokio::join!(measure(&config, Some(&confinement)), logger).0 };
         let measured = tokio::time::timeout(Duration::from_secs(60), both).await.unwrap();
         assert_eq!(measured.unwrap().level_mm, 3);
     }

@@ -19,12 +19,16 @@ use landlock::{
 use rustix::fs::{Mode, OFlags};
 
 use crate::StationConfig;
+use crate::config::sensor::CommandConfig;
 
 /// The first that guards against truncation. An older kernel enforces what it knows of this.
 const RIGHTS: ABI = ABI::V3;
 const NO_LANDLOCK: &str = "Landlock is missing, so the command can read the station's key share. It needs \
     Linux 5.13 with `landlock` in its `lsm=`, and a restart under this release's unit. Or have another \
     user write a file, and set `kind = \"logger\"`";
+
+const NOT_CONFINED: &str = "the command can read the station's key share. Give it a `dir` of its own, \
+    set `confined = true`, and try it with `basin gauge`";
 
 /// Where a station keeps what its command must not read or change.
 pub struct Confinement {
@@ -40,11 +44,22 @@ pub struct Confinement {
 pub(super) struct Allowed(BTreeSet<(PathBuf, u64)>);
 
 impl Confinement {
-    pub fn of(config: &StationConfig, dir: &Path) -> Self {
+    /// `None` if the command is not to be confined.
+    pub fn of(config: &StationConfig, command: &CommandConfig) -> Result<Option<Self>> {
+        if !command.confined {
+            return Ok(None);
+        }
         let read_only =
             config.pid_file.iter().chain([&config.charter]).map(|it| real(it)).collect();
         let (identity, data_dir) = (config.identity.clone(), config.data_dir.clone());
-        Self { identity, data_dir, read_only, dir: real(dir) }
+        let confinement = Self { identity, data_dir, read_only, dir: real(&command.dir) };
+        ensure!(
+            confinement.has_its_own_dir(),
+            "a confined command needs a `dir` of its own, for its files and its logger's. {} has \
+             the station's files in it",
+            confinement.dir.display()
+        );
+        Ok(Some(confinement))
     }
 
     #[cfg(test)]
@@ -53,15 +68,21 @@ impl Confinement {
         Self { identity, data_dir, read_only: Vec::new(), dir: real(dir) }
     }
 
-    /// What the operator must know, if this process cannot confine a command.
-    pub fn obstacle() -> Option<&'static str> {
+    /// What the operator must know, if this process will not confine the command.
+    pub fn warning(command: &CommandConfig) -> Option<&'static str> {
+        if command.confined { Self::obstacle() } else { Some(NOT_CONFINED) }
+    }
+
+    fn obstacle() -> Option<&'static str> {
         let ruleset = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
         ruleset.handle_access(AccessFs::from_all(ABI::V1)).is_err().then_some(NO_LANDLOCK)
     }
 
-    /// Whether the command's own directory leads to a secret, so that it can make no file there.
-    pub fn forbids_new_files(&self) -> bool {
-        self.secrets().iter().any(|it| it.starts_with(&self.dir))
+    /// Only then can one rule cover the directory, with the files that appear in it during a run.
+    fn has_its_own_dir(&self) -> bool {
+        let secrets = self.secrets();
+        !secrets.iter().chain(&self.read_only).any(|it| it.starts_with(&self.dir))
+            && !secrets.iter().any(|it| self.dir.starts_with(it))
     }
 
     /// The identity may be a link, and the station's other files are then beside the link.

@@ -78,8 +78,8 @@ pub(crate) fn open(config: &StationConfig) -> Result<Box<dyn Sensor>> {
             Ok(Box::new(Polled::spawn(SlowGauge::sdi12(it.clone(), memory))?))
         }
         SensorConfig::Command(it) => {
-            Confinement::obstacle().inspect(|it| tracing::warn!("{it}"));
-            Ok(Box::new(Polled::spawn(SlowGauge::command(it.clone(), config))?))
+            Confinement::warning(it).inspect(|it| tracing::warn!("{it}"));
+            Ok(Box::new(Polled::spawn(SlowGauge::command(it.clone(), config)?)?))
         }
         SensorConfig::Modbus(it) => {
             let order = ByteOrder::of(it, config).saving();

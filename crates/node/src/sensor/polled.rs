@@ -35,7 +35,7 @@ impl Measurement {
 pub enum SlowGauge {
     /// With its port, once that is open.
     Sdi12(Sdi12Config, Option<sdi12::Port>, Box<Life<Vec<f64>>>),
-    Command(CommandConfig, Confinement),
+    Command(CommandConfig, Option<Confinement>),
 }
 
 impl SlowGauge {
@@ -44,9 +44,9 @@ impl SlowGauge {
         Self::Sdi12(config, None, life.into())
     }
 
-    pub fn command(config: CommandConfig, station: &StationConfig) -> Self {
-        let confinement = Confinement::of(station, &config.dir);
-        Self::Command(config, confinement)
+    pub fn command(config: CommandConfig, station: &StationConfig) -> Result<Self> {
+        let confinement = Confinement::of(station, &config)?;
+        Ok(Self::Command(config, confinement))
     }
 
     /// Measures once. Needs a Tokio runtime.
@@ -58,7 +58,9 @@ impl SlowGauge {
     async fn measure(&mut self) -> Result<Measurement> {
         match self {
             Self::Sdi12(config, port, life) => sdi12::measure(config, port, life).await,
-            Self::Command(config, confinement) => command::measure(config, confinement).await,
+            Self::Command(config, confinement) => {
+                command::measure(config, confinement.as_ref()).await
+            }
         }
     }
 
