@@ -2,18 +2,11 @@
 
 import time
 
-import pytest
-
 from support.basin import small_basin
 from support.system import get_json, status_of, wait_for
 
 
-class FalseHealthError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=FalseHealthError, reason="only /healthz excuses the gap")
-def test_known_issue_a_healthy_witness_gives_a_parked_reachs_latest(tmp_path):
+def test_a_healthy_witness_gives_a_parked_reachs_latest(tmp_path):
     with small_basin(tmp_path, reaches=3, witnesses=5, period_ms=1000) as basin:
         for path in basin.directory.glob("nodes/w?/config.toml"):
             settings = 'reaches_feeding_dams = ["r02"]\nmax_served_reaches = 2\n'
@@ -28,5 +21,4 @@ def test_known_issue_a_healthy_witness_gives_a_parked_reachs_latest(tmp_path):
             basin.kill("w1")
             basin.command("up", "--detach")
             wait_for("its health", lambda: status_of(basin.url("/healthz", "w1")) == 200)
-            if status_of(basin.url("/v1/reaches/r01/latest", "w1")) != 200:
-                raise FalseHealthError
+            assert status_of(basin.url("/v1/reaches/r01/latest", "w1")) == 200

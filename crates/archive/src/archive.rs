@@ -40,8 +40,8 @@ pub struct Status {
     pub caught_up: bool,
     /// It is a relay, and a quorum of witnesses could be signing without its hearing any of them.
     pub is_cut_off: bool,
-    /// This witness has parked the reach, or so many say that they have that it cannot sign (L2).
-    pub is_parked: bool,
+    /// It is a witness of a parked reach (L2), and knows of no vote for a level from this epoch on.
+    pub parked_from: Option<Epoch>,
     /// A station or witness that has not told its status again by then is stuck, as on a stalled disk.
     pub good_until: Option<Instant>,
     /// It is a station or witness that the roster in force does not list.

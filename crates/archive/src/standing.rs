@@ -3,7 +3,8 @@
 //! A server cannot tell whether its disk is old. So after a start it names no reading as the newest,
 //! and no roster as the one in force, until its owner has heard from the others and no epoch since
 //! its newest reading is unaccounted for. It is healthy once it then holds all the history that it
-//! is to keep, unless it was told to copy none.
+//! is to keep, unless it was told to copy none. A witness need not wait for the epochs of a parked reach in
+//! which no quorum can have voted for a level.
 //!
 //! A recovery leaves epochs that nobody knows, and only their page says which. Until that comes, a server
 //! waits for them only while it sees a few readings signed, and asks its peers for them all that time.
@@ -140,8 +141,11 @@ impl Archive {
         if was_current.load(Relaxed) && !status.is_outside {
             return true;
         }
-        let is_current =
-            (status.caught_up && self.holds_all_since_latest()) || self.holds_the_end();
+        let lacks_only_parked =
+            |from| self.latest().is_some() && self.holds_all_between_latest_and(from);
+        let lacks_none =
+            || self.holds_all_since_latest() || status.parked_from.is_some_and(lacks_only_parked);
+        let is_current = (status.caught_up && lacks_none()) || self.holds_the_end();
         was_current.fetch_or(is_current, Relaxed);
         is_current
     }

@@ -409,6 +409,9 @@ pub struct Damage {
 pub struct Status {
     /// It knows the roster, the key and the recent epochs, and takes part.
     pub caught_up: bool,
+    /// No page, permit or lock of this node allows a reading from this epoch on. A witness that has
+    /// caught up holds those of a quorum, so it then knows where a parked reach's readings end (C5).
+    pub no_level_from: Epoch,
     /// R4: it is a witness that was removed from this epoch on, and its vote will never be needed again.
     pub spent_from: Option<Epoch>,
     /// Stations whose report it held in the last epoch.

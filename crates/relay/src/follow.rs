@@ -129,7 +129,6 @@ fn status(reach: &Reach, told: &Told) -> Status {
     }
     status.caught_up = told.greeted.len() >= one_honest || told.is_confirmed;
     status.is_cut_off = could_sign_without(roster, heard);
-    status.is_parked = !could_sign_without(roster, reach.parked.count());
     status
 }
 

@@ -25,10 +25,6 @@ impl ParkedSources {
         });
     }
 
-    pub fn count(&self) -> usize {
-        self.0.borrow().len()
-    }
-
     /// Returns when this source may be asked.
     pub async fn wait_for(&self, source: &str) {
         timeout(LONGEST_WAIT, self.0.subscribe().wait_for(|all| !all.contains(source))).await.ok();

@@ -109,9 +109,9 @@ fn lacks_only_parked_epochs(archive: &Archive) -> bool {
     let is_whole = |first: Epoch, latest| {
         archive.newest_owed(first.max(archive.first_kept())..=latest).is_none()
     };
-    status.is_parked
+    status.parked_from.is_some()
+        && archive.is_current()
         && status.caught_up
-        && !status.is_cut_off
         && archive
             .keyed()
             .zip(archive.latest())

@@ -8,6 +8,6 @@
 
 **Fix.** A relay is healthy without those epochs if two witnesses of five say that they have parked the reach, and it holds all history up to the witnesses' newest reading. Its `latest` for that reach is still 503.
 
-**What is left.** A witness still waits for the turns. Its peers answer no greeting in a parked reach, so it cannot tell whether its disk is old, and operators go by its `/healthz` before they empty the next witness.
+**That fix was undone,** since such a relay passed `/healthz` and refused `latest` ([bug 2282](bug-2282-a-healthy-witness-has-not-caught-up.md)). **The bug is open for relays.** [Bug 2160](../operating/bug-2160-a-restart-beside-parked-reaches.md) mends it for witnesses.
 
-**Test.** `a_relay_that_starts_while_a_reach_is_parked_is_healthy_before_the_next_turn`. The witness's is `known_issue_a_witness_that_restarts_in_a_parked_reach_catches_up_before_the_turn`.
+**Test.** `known_issue_a_relay_that_starts_while_a_reach_is_parked_is_healthy_before_the_next_turn`, which is expected to fail.

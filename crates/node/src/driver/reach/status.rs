@@ -177,7 +177,8 @@ impl Reach {
         let is_parked = self.seat.is_some() && (outlook.is_parked || outlook.is_on_time.is_none());
         basin_archive::Status {
             caught_up: told.caught_up,
-            is_parked: self.showing.pause.explains_a_gap(is_parked, period, Instant::now()),
+            parked_from: (self.showing.pause.explains_a_gap(is_parked, period, Instant::now()))
+                .then_some(told.no_level_from),
             good_until: Some(
                 Instant::now() + self.epochs_between_summaries() * self.period() + SLACK,
             ),
