@@ -20,6 +20,10 @@ REACH = "/v1/reaches/r01"
 SHUNNED_S = 10
 
 
+class FalseUnknownError(Exception):
+    """The other relay has the epoch."""
+
+
 @pytest.fixture
 def basin(tmp_path: Path) -> Iterator[SmallBasin]:
     with small_basin(tmp_path, witnesses=5, relays=2, period_ms=1000, delta_ms=60) as basin:
@@ -40,11 +44,11 @@ def tell_the_first_relay(basin: SmallBasin, what: signal.Signals) -> None:
         os.kill(pid, what)
 
 
-def outcomes(cache: str) -> Iterator[dict]:
+def outcomes(cache: str, path: str = f"{REACH}/stream") -> Iterator[dict]:
     """Like any client, it resumes a stream that has ended."""
     headers: dict[str, str] = {}
     for _ in range(5):
-        request = urllib.request.Request(f"{cache}{REACH}/stream", headers=headers)
+        request = urllib.request.Request(f"{cache}{path}", headers=headers)
         with urllib.request.urlopen(request, timeout=20) as stream:
             for line in stream:
                 if line.startswith(b"data: "):
@@ -84,3 +88,41 @@ def test_latest_does_not_go_back(basin, cache) -> None:
         waking.start()
     assert get_json(latest)["epoch"] >= given
     waking.join()
+
+
+@pytest.mark.xfail(strict=True, raises=FalseUnknownError, reason="its cursors know of no cache")
+def test_known_issue_nor_does_the_stream_of_all_reaches_say_unknown(basin, cache) -> None:
+    stream = outcomes(cache, "/v1/stream")
+    next(stream)
+    # Three times, since the relay may happen to read its news first.
+    for _ in range(3):
+        tell_the_first_relay(basin, signal.SIGSTOP)
+        time.sleep(4)
+        tell_the_first_relay(basin, signal.SIGCONT)
+        if unknown := [it for _ in range(7) if (it := next(stream))["status"] == "unknown"]:
+            raise FalseUnknownError(unknown)
+
+
+def open_a_stream_in_an_outage(basin: SmallBasin, cache: str, paused: list[str]) -> None:
+    """The stream resumes after the last reading, as a client's does."""
+    pids = basin.pids([*paused, "w1", "w2", "w3"])
+    headers = {"Last-Event-ID": str(basin.latest()["epoch"])}
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        time.sleep(3.5)
+        request = urllib.request.Request(f"{cache}{REACH}/stream", headers=headers)
+        with urllib.request.urlopen(request, timeout=15) as stream:
+            assert stream.readline()
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+def test_a_stream_opens_in_an_outage(basin, cache) -> None:
+    open_a_stream_in_an_outage(basin, cache, [])
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the cache waits a minute for it")
+def test_known_issue_a_stream_opens_in_an_outage_beside_a_hung_relay(basin, cache) -> None:
+    open_a_stream_in_an_outage(basin, cache, ["relay2"])
