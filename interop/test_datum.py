@@ -107,6 +107,21 @@ def test_an_export_proves_its_datums_and_passes_the_audit_with_no_others(
     assert audited_without("datum", "datum_proof").returncode == 0
 
 
+class StrippedFilePasses(Exception):
+    """The audit accepts levels of two datums as if they were all on the gauges' own zero."""
+
+
+@pytest.mark.xfail(strict=True, raises=StrippedFilePasses, reason="no page names a datum")
+def test_known_issue_an_audit_refuses_a_file_stripped_of_its_datums(basin: SmallBasin) -> None:
+    lines = [json.loads(it) for it in run("export", basin.directory).stdout.splitlines()]
+    assert datums_by_height(lines) == {(False, None), (True, DATUM)}
+    audit = ["audit", "--key", basin.directory / "key.pem", "--part", "-"]
+    assert run(*audit, given="\n".join(map(json.dumps, lines)).encode()).returncode == 0
+    bare = ({name: it for name, it in line.items() if "datum" not in name} for line in lines)
+    if run(*audit, given="\n".join(map(json.dumps, bare)).encode()).returncode == 0:
+        raise StrippedFilePasses
+
+
 def test_the_python_client_gives_no_frame_across_two_datums(basin: SmallBasin) -> None:
     since = datetime.fromtimestamp(basin.latest()["time_ms"] / 1000 - 1, UTC).isoformat()
     program = f"""

@@ -234,6 +234,34 @@ def test_a_stream_goes_on_after_a_recovery(
     assert first(1, connect(without_a_page).stream(after=1)) == owed
 
 
+class WaitsForThePage(Exception):
+    """The stream went past the epoch that the recovery left only once a page had come."""
+
+
+@pytest.mark.xfail(strict=True, raises=WaitsForThePage, reason="only a page proves what is left")
+def test_known_issue_a_stream_goes_on_after_a_recovery_beside_a_dead_source(
+    connect: Connect, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(basin_client.reach, "DISPUTE_S", 0)
+    known = {"status": [{"caught_up": True}], "roster": [{"generation": 1, "from_epoch": 3}]}
+    known |= {"voucher": [voucher("\nrecovery 1 0")], "epochs": [marked(2, "unknown")]}
+    relay, tries = saying(stream=[reading(3, 1)], **known), []
+
+    def with_a_late_page(leaf: str) -> Iterator[bytes]:
+        tries.extend([leaf] if leaf == "epochs" else [])
+        if leaf == "pages" and len(tries) > 3:
+            return saying(pages=[page("undecided")])(leaf)
+        refused = b'HTTP/1.0 503 Unavailable\r\n\r\n{"error": "none yet", "code": "no_page"}'
+        return iter([refused]) if leaf == "latest" else relay(leaf)
+
+    assert first(1, connect(with_a_late_page).stream(after=1)) == [3]
+    assert len(tries) <= 3, "it needs the page without a dead source too"
+    tries.clear()
+    assert first(1, connect(with_a_late_page, saying()).stream(after=1)) == [3]
+    if len(tries) > 3:
+        raise WaitsForThePage
+
+
 def test_a_replayed_reading_starts_no_stream_in_the_past(connect: Connect) -> None:
     relay = saying(latest=[reading(50, 1)], stream=[*marked(1, "missed"), reading(51, 1)])
     assert first(1, connect(relay, saying(stream=[reading(2, 6500)])).stream()) == [51]

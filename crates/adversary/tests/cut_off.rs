@@ -5,6 +5,8 @@
 mod fast_clocks;
 #[path = "cut_off/leavers.rs"]
 mod leavers;
+#[path = "cut_off/lost_records.rs"]
+mod lost_records;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
