@@ -31,9 +31,19 @@ It asks for no narrow bound. Stations sign their scale, so honest gauges that di
 
 ## At a station or a witness
 
-These keep the check for a leap, which is now also on disk. The same gate was not built there.
+The protocol records their readings, and its votes, warnings and pages rest on them. So the reading is recorded as before, and the archive hides it from clients. The protocol reads the store below that gate, so no rule of voting has changed.
 
-- Their readings are recorded by the protocol, whose votes, warnings and pages rest on them. To leave a genuine reading a gap changes when a station may sign, and would need a model.
-- A gate in their server would need a round of questions whenever a reading comes without its proposal. That happens most in an overload, and each round costs five signatures at the witnesses.
+The protocol tells the archive of each proposal and permit that it has checked. Either is a quorum's vote for a level under a known roster, and no quorum votes on an old scale after a calibration's date.
 
-A likely way on is for the protocol to tell the archive the newest epoch for which it has checked a proposal, and for the server to go by that on each route.
+| Option | Result |
+|---|---|
+| Leave the reading a gap in the protocol | Not built. That changes when a station may sign, and would need a model |
+| Close the gate for lost rosters, as a leap does | Not built. One doubtful reading would deny the whole history for as long as no quorum answers |
+| Ask the witnesses whenever a reading comes without its proposal | Not built. That happens most in an overload, and each round costs five signatures |
+| **Hide only the doubtful readings, and ask only when somebody wants one** | Chosen. Most stations have no client, and their next proposal covers the reading |
+
+**Cost.** A reading that overtakes its proof costs a small synced file, and a round of questions if a client wants it. A node that catches up gives its new readings one round trip later. One that hears neither a quorum nor a later proposal calls them `unknown`, which takes two faulty witnesses or a cut link.
+In the simulator, none of 35 nodes got a reading before its proof in 20 calm epochs, with five witnesses or beside a dead one. An overload was not measured.
+
+**The check for a leap stays.** A station that has left must answer on one witness's or relay's word (N13), and a relay without reports must copy a reach that has no witnesses. Neither can demand a proof.
+A backup does not carry the doubt either, so a reading that is backed up while in doubt is served after a restore.

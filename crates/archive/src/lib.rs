@@ -27,6 +27,7 @@ mod scrub;
 mod standing;
 mod store;
 mod undecided;
+mod unproved;
 #[allow(clippy::disallowed_methods, reason = "it reads a device")]
 pub mod vmclock;
 

@@ -57,3 +57,7 @@ Then nobody honest knows of the report, so only sitting out two epochs after a s
   And three such stations beside 14 liars cost an epoch that is otherwise signed right (`a1_three_reinstalled_stations_…`). That takes no wrong clock and no lying witness, and is worse than a false flag.
 
 `a1_a_station_that_is_reinstalled_reports_no_epoch_twice` and `a1_a_station_that_is_put_back_with_its_mark_reports_no_epoch_twice` are expected to fail.
+
+**A lapse was proposed,** by which `equivocating` would clear after a clean day. It was not built, since Basin promises that the flag never clears (P85). A liar can act out a snapshot, so any pardon is open to liars too.
+Nor can the station help it. After a snapshot it sees just what it sees after a plain restart in which it has reported nothing early, so it must sit out in both runs or in neither.
+What is left to try is the early report itself. Two witnesses can bear a fast clock out (T3), and among five that could take three.

@@ -310,3 +310,59 @@ fn o11_a_node_that_was_away_for_a_calibration_gets_the_roster_before_any_reading
     }
     assert_eq!(wrong, []);
 }
+
+/// Collects the epochs whose readings this node records before it has proved their scale.
+fn watch_for_unproved(world: &mut World, id: NodeId) -> Rc<RefCell<Vec<Epoch>>> {
+    let (unproved, mut proved) = (Rc::new(RefCell::new(Vec::new())), 0);
+    let sink = unproved.clone();
+    world.crash_before(id, move |action| {
+        match action {
+            Action::ScaleProved(epoch, _) => proved = proved.max(*epoch),
+            Action::Record(outcomes) => {
+                let readings = outcomes.iter().filter(|it| it.1.level_mm().is_some());
+                sink.borrow_mut().extend(readings.map(|it| it.0).filter(|it| *it > proved));
+            }
+            _ => {}
+        }
+        false
+    });
+    unproved
+}
+
+/// Otherwise each client's question would cost a round at the witnesses.
+#[test]
+fn o11_the_proof_of_a_scale_comes_before_the_reading_even_beside_a_dead_witness() {
+    for dead in [0, 1] {
+        let mut world = World::signing(Plan::of(30, 5));
+        world.founding_witnesses().into_iter().take(dead).for_each(|id| world.crash(id));
+        world.run_epochs(2);
+        let watched = Vec::from_iter((0..35).map(|id| watch_for_unproved(&mut world, id)));
+        let last = world.run_epochs(20).end - 1;
+        assert!(world.level_mm(last).is_some());
+        let counts = Vec::from_iter(watched.iter().map(|it| it.borrow().len()));
+        assert_eq!(counts, [0; 35], "{dead} dead");
+    }
+}
+
+#[test]
+fn o11_a_reading_that_a_witness_hands_over_alone_proves_no_scale() {
+    use basin_protocol::history::{self, Learned};
+
+    let mut world = World::signing(Plan::of(7, 5));
+    let witnesses = world.founding_witnesses();
+    for id in [0, witnesses[4]] {
+        world.isolate(&[id]);
+        let epoch = world.run_epochs(3).end - 1;
+        let unproved = watch_for_unproved(&mut world, id);
+        let basin_reading::Outcome::Signed { level_mm, signature } =
+            world.node(witnesses[0]).disk.outcomes[&epoch]
+        else {
+            panic!("the epoch is missed")
+        };
+        let news = history::Message::News(Learned::Signed { epoch, level_mm, signature }.into());
+        world.inject(witnesses[0], id, Message::History(news).encode());
+        world.run_for_ms(100);
+        assert_eq!(*unproved.borrow(), [epoch]);
+        world.heal_network();
+    }
+}

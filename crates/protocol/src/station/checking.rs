@@ -11,6 +11,7 @@ use crate::agreement::{Grounded, Instance, Proposal, ReportList, Reports};
 use crate::consensus::Settled;
 use crate::history::Learned;
 use crate::log::{Record, check_head};
+use crate::machine::Action;
 use crate::offence::Offence;
 use crate::verdict::{Permit, Precommits, Proof};
 use crate::view::{Effect, View};
@@ -75,6 +76,7 @@ impl Station {
         if self.echoes.told(proposal.epoch, proposal.level_mm).is_some() {
             self.promise.settle(proposal.epoch);
         }
+        effects.push(Effect::Act(Action::ScaleProved(proposal.epoch, rosters.newest().position())));
         effects.extend(permit.map(keep));
         Ok(effects)
     }

@@ -493,3 +493,44 @@ async fn an_export_takes_the_datum_from_the_rosters_and_not_from_a_server() {
     let lines = String::from_utf8(text).unwrap();
     assert!(lines.lines().map(|it| it.contains("NAVD88")).eq([false, true, true]), "{lines}");
 }
+
+/// The stand-in records as a station does. It hears no quorum until the test lets it.
+#[tokio::test]
+async fn a_station_serves_a_bare_reading_only_on_a_quorums_word_for_its_rosters() {
+    use crate::panel::{Panel, Word};
+
+    for is_calibrated in [false, true] {
+        let mut rig = Rig::of(Group::unhurried(), 3, 5);
+        let (station, panel) = (Node::keyed(1, &rig.group, rig.first_epoch), Panel::default());
+        station.learn(&rig.rosters);
+        panel.attend(&station.archive);
+        let epoch = rig.group.now() - 1;
+        station.record(&[rig.group.reading_of(epoch - 1, 1000)]);
+        if is_calibrated {
+            calibrate(&mut rig, epoch);
+        }
+        station.archive.expect_a_reading(epoch);
+        station.record(&[rig.group.reading_of(epoch, 1001)]);
+        let get = async |leaf: String| {
+            let path = format!("/v1/reaches/r07/{leaf}");
+            let answer = client().get(&station.member.http, &path).await;
+            answer.map(|it| String::from_utf8_lossy(&it.body).into_owned()).unwrap_or_default()
+        };
+        // One witness is dead. The others name the calibration's roster, if there is one.
+        let word = Word { generation: is_calibrated.into(), ..Word::default() };
+        panel.say([word; 4]);
+        if is_calibrated {
+            assert!(!get(format!("epochs/{epoch}")).await.contains("level_mm"));
+            assert!(get(format!("epochs/{}", epoch - 1)).await.contains("level_mm"));
+            assert_eq!(station.archive.latest().unwrap().epoch, epoch - 1);
+            station.learn(&rig.rosters);
+        }
+        eventually("the reading", async || {
+            let served = get(format!("epochs/{epoch}")).await;
+            let is_served = served.contains("level_mm");
+            assert_eq!(served.contains("NAVD88"), is_served && is_calibrated);
+            is_served
+        })
+        .await;
+    }
+}
