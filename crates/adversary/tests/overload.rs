@@ -168,8 +168,13 @@ fn b4_a_ceremony_gives_way_whatever_its_cause_and_however_often_it_is_proposed()
 #[should_panic(expected = "epochs are late")]
 fn known_issue_pleading_liars_make_no_epoch_late_on_a_fiftieth_of_a_processor() {
     assert_eq!(late_on_shared_processors(Strategy::Silent, 50, 0), 0, "silent liars do too");
-    let late = late_on_shared_processors(Strategy::Plead, 50, 0);
-    assert!(late <= 3, "{late} of 12 are not on time");
+    // One seed shows nothing: any change of timing can move it from none late to most.
+    let counts: [usize; 12] = std::thread::scope(|scope| {
+        let run = |seed| scope.spawn(move || late_on_shared_processors(Strategy::Plead, 50, seed));
+        std::array::from_fn(|seed| run(seed as u64)).map(|it| it.join().unwrap())
+    });
+    let late: usize = counts.iter().sum();
+    assert!(late <= 3 * counts.len(), "{counts:?} of 12 are not on time");
     assert_eq!(late, 0, "epochs are late");
 }
 
