@@ -1,6 +1,7 @@
 """What the agency is told by settings that are no longer in force."""
 
 import os
+import shutil
 import signal
 import time
 
@@ -206,3 +207,47 @@ def test_new_stages_do_not_open_with_a_level_from_before_an_absence(valley, agen
 @pytest.mark.xfail(strict=True, raises=FalseNoticeError, reason="it sees no gap yet")
 def test_known_issue_nor_do_they_while_the_witnesses_are_away(valley, agency):
     lower_a_stage_after_a_missed_fall(valley, agency, 14)
+
+
+def miss_a_flood_and_its_wait(valley, agency, *, changes_the_datum: bool) -> None:
+    miss_a_flood(valley, 6500, 1000, more="all_clear_after_s = 20")
+    if changes_the_datum:
+        valley.change_the_datum("--without-relay=relay1")
+    start_the_relay(valley)
+    valley.let_pass(10)
+    demand_the_end(valley, agency)
+
+
+def test_a_missed_warning_ends_after_its_wait(valley, agency):
+    miss_a_flood_and_its_wait(valley, agency, changes_the_datum=False)
+
+
+@pytest.mark.xfail(strict=True, raises=UnendedError, reason="only the feed gives an all clear")
+def test_known_issue_a_missed_warning_ends_though_the_datum_changes_in_its_wait(valley, agency):
+    miss_a_flood_and_its_wait(valley, agency, changes_the_datum=True)
+
+
+def restore_the_relay(valley, agency, backed_up_mm: int) -> None:
+    valley.set_stages({"Major": backed_up_mm})
+    valley.up()
+    home = valley.basin.config_file("relay1").parent
+    valley.basin.kill("relay1")
+    backup = shutil.copytree(home, valley.basin.directory.with_name("backup"))
+    valley.set_stages({"Major": 6000})
+    start_the_relay(valley)
+    valley.river_goes_to(2500)
+    valley.basin.kill("relay1")
+    shutil.rmtree(home)
+    shutil.copytree(backup, home)
+    start_the_relay(valley)
+    if told := stages(agency):
+        raise FalseNoticeError(told)
+
+
+def test_an_old_disk_causes_no_warning(valley, agency):
+    restore_the_relay(valley, agency, 6000)
+
+
+@pytest.mark.xfail(strict=True, raises=FalseNoticeError, reason="the disk lacks the later edition")
+def test_known_issue_an_old_disk_warns_by_no_stage_that_was_mended_since(valley, agency):
+    restore_the_relay(valley, agency, 2000)
