@@ -251,3 +251,23 @@ def test_an_old_disk_causes_no_warning(valley, agency):
 @pytest.mark.xfail(strict=True, raises=FalseNoticeError, reason="the disk lacks the later edition")
 def test_known_issue_an_old_disk_warns_by_no_stage_that_was_mended_since(valley, agency):
     restore_the_relay(valley, agency, 2000)
+
+
+def lower_a_stage_under_a_warning(valley, agency, crest_mm: int) -> None:
+    valley.set_stages(PUBLIC)
+    valley.up()
+    valley.river_goes_to(crest_mm, 4950)
+    valley.set_stages(PUBLIC | {"Major": 5000})
+    valley.reload()
+    valley.let_pass(2)
+    if "Major" in (told := stages(agency)):
+        raise FalseNoticeError(told)
+
+
+def test_a_stage_just_above_the_river_is_not_reached(valley, agency):
+    lower_a_stage_under_a_warning(valley, agency, 4900)
+
+
+@pytest.mark.xfail(strict=True, raises=FalseNoticeError, reason="the hysteresis holds the crest")
+def test_known_issue_nor_is_it_reached_by_a_crest_from_before_the_edit(valley, agency):
+    lower_a_stage_under_a_warning(valley, agency, 5500)

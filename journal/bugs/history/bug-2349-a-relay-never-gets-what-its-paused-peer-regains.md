@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the fix of bug 2067.
 
-**How it shows.** The second relay is cut off from the witnesses, and follows its peer. The peer is paused, or cut off too, for 60 epochs, and then copies all their reports. The second relay still lacks those of 35 epochs over 70 epochs later. If the peer is killed and started instead, it gets them all. That breaks P110.
+**How it shows.** The second relay is cut off from the witnesses, and follows its peer. The peer is paused, or cut off too, for 60 epochs, and then copies all their reports. The second relay still lacks those of 35 epochs 195 epochs later. If the peer is killed and started instead, it gets them all. That breaks P110.
 
 **Cause.** By reading: `fill` asks the peer for each old epoch once, before the peer has copied it. A relay's edition changes only with a start or another disk.
 
