@@ -243,3 +243,69 @@ def test_a_station_that_changes_its_wire_format_on_trial_cannot_go_back(machine,
     machine.publish("*")
     ending = "installed 1\n" if has_changed else "went back, since it was offline\n"
     assert machine.update(before="offline", on_trial="offline").endswith(ending)
+
+
+WAITS = "waits: its reach could not"
+
+
+def offer(machine: Machine, version: str, installed: str) -> None:
+    machine.attempt(f"""sed -i 's/^Version: .*/Version: {version}/' package/DEBIAN/control
+        dpkg-deb --build package 1.deb""")
+    machine.write("installed", installed)
+    machine.publish("*")
+
+
+def update_after(machine: Machine, hours: int, second_runs: str) -> str:
+    """The second station has restarted just before."""
+    later = f'[ "$*" != +%s ] || set -- -d "{hours} hours" +%s'
+    machine.write("stubs/date", f'#!/bin/sh\n{later}\nexec /bin/date "$@"\n')
+    machine.others = [station(2, version=second_runs), station(3)]
+    return machine.update()
+
+
+def test_a_rollout_goes_on_though_stations_restart_daily(machine):
+    offer(machine, "1", installed="0.9")
+    for hours in 0, 12, 23:
+        assert WAITS in update_after(machine, hours, "1+abc")
+    assert update_after(machine, 25, "1+abc").endswith("installed 1\n")
+
+
+@pytest.mark.parametrize("is_published_again", [True, False])
+def test_the_day_begins_anew_for_a_station_that_may_have_gone_back(machine, is_published_again):
+    offer(machine, "1", installed="0.9")
+    assert WAITS in update_after(machine, 0, "1+abc")
+    if is_published_again:
+        machine.publish("*")
+    else:
+        machine.others = [station(2), station(3, state="offline")]
+        assert WAITS in machine.update()
+    assert WAITS in update_after(machine, 25, "1+abc")
+
+
+@pytest.mark.parametrize(
+    ("installed", "offered", "second_runs", "is_taken"),
+    [
+        ("0.9", "1.1", "1+abc", False),
+        # A station that has the first release already adds no risk by taking its cure.
+        ("1", "1.1", "1+abc", True),
+        ("0.9", "1-rc1", "1-rc1+abc", False),
+        ("0.9", "1~rc1", "1-rc1+abc", False),
+        ("0.9", "1-2", "1+abc", False),
+        ("1-rc1", "1", "1+abc", False),
+        ("1", "1-rc1", "1+abc", True),
+    ],
+)
+def test_any_later_release_is_new_for_a_day(machine, installed, offered, second_runs, is_taken):
+    offer(machine, offered, installed)
+    said = update_after(machine, 0, second_runs)
+    assert said.endswith(f"installed {offered}\n") if is_taken else WAITS in said
+
+
+@pytest.mark.parametrize(("version", "is_offered"), [("1", False), ("1-rc2", True)])
+def test_publish_tells_a_candidate_from_its_release(machine, version, is_offered):
+    offer(machine, "1-rc1", installed="0.9")
+    machine.attempt(f"sed -i s/1-rc1/{version}/ package/DEBIAN/control; dpkg-deb -b package 1.deb")
+    stations = [station(seat, version="1-rc2+abc") for seat in range(1, 10)]
+    machine.write("fleet.json", json.dumps([{"reach": "r01", "margin": 4, "stations": stations}]))
+    said = machine.attempt(f"{SCRIPTS}/publish --fleet fleet.json site releases '*' 1.deb")
+    assert ("is offered to" if is_offered else "its margin is 4") in said
