@@ -255,6 +255,11 @@ impl Archive {
         self.epoch_at(self.present_ms().saturating_sub(SLACK_MS))
     }
 
+    /// The closing, if it holds every outcome before it that it is to keep.
+    pub fn whole_up_to_the_closing(&self) -> Option<Epoch> {
+        self.closed_from().filter(|end| self.holds_all(self.first_kept()..*end))
+    }
+
     fn holds_all(&self, epochs: Range<Epoch>) -> bool {
         let Some(keyed) = self.keyed() else { return false };
         let due = epochs.start.max(keyed.first_epoch)..=epochs.end.saturating_sub(1);

@@ -49,7 +49,10 @@ async fn relieve(reach: &Arc<Reach>, witness: &str, turns: &Semaphore) {
     loop {
         // Not by the clock: one that is ahead would have it sign for reports that are yet to come.
         let newest = reach.archive.newest(0..=Epoch::MAX).unwrap_or(0);
-        let end = *ReportFiles::span_of(newest.saturating_sub(SPARE_REPORT_EPOCHS)).start();
+        let old = *ReportFiles::span_of(newest.saturating_sub(SPARE_REPORT_EPOCHS)).start();
+        // A closed reach's last day never grows old. On this receipt its witnesses may leave, so it is
+        // given only once the outcomes are here too.
+        let end = reach.archive.whole_up_to_the_closing().unwrap_or(old);
         let progress = reach.copies.of(witness);
         let is_due = progress.copied.before_epoch < end || progress.is_in_doubt;
         let copying = copy_old(reach, witness, first_epoch..end, turns);

@@ -9,9 +9,17 @@ The old ones still serve both, and a relay would copy them there. But `swap` end
 
 **An attempt that failed.** The closed reach's charter was added to a new witness, while the old ones ran. After 40 epochs it had neither the reading nor a report, and answered 503. The old witnesses have no link in a closed reach, and the copying of reports waits for the history.
 
-**Left to try.** A new witness could follow a closed reach over HTTP, as a node that has left does. It would have to find sources that no roster of that reach names, and the removal in the open reaches would have to wait for it.
-Or the desk could refuse to remove the last witness of a closed reach until a relay has signed for all its reports. Receipts now cover only those that are a day older than the newest outcome, which a closed reach's last day never is.
+**Fix.** `plan` and `swap` refuse to remove a witness of a closed reach until a relay's receipt covers that witness's reports up to the closing. Receipts used to stop a day before the newest outcome. For a closed reach they now go to its end, once the relay has every outcome.
+A dead leaver needs no receipt, if another server has the reach. `despite-lacking-history` skips the check, so a basin without a relay is not stuck.
 
-**Until then** the runbook has a step that checks a relay before a closed reach's last witness goes.
+**Not chosen.**
 
-**Test.** `interop/test_closed_reach_and_new_witnesses.py` is expected to fail.
+- A new witness could follow the closed reach over HTTP. It would have to find sources that no roster of that reach names, and the removal in the open reaches would have to wait for it.
+- The desk could compare the reports itself. A relay deletes a calm river's after a week while the witnesses keep their last day, so the comparison would fail for good.
+- The check could begin only when under three witnesses would stay. That needs more code, and loses a report that only the first leavers hold.
+
+**Cost.** Replacing a living witness of a closed reach needs a relay of this release, or the operator's word. After each start, a relay fetches a closed reach's last day again from the witnesses that remain.
+
+**Not covered.** `basin order remove-witness` and `basin recover` make no such check, and a witness that has moved since the closing counts as dead. The desk does not know the relays' keys, so it takes a receipt unverified.
+
+**Tests.** `interop/test_closed_reach_and_new_witnesses.py`.

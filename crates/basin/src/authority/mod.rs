@@ -16,6 +16,7 @@ pub mod bundle;
 pub mod calibrations;
 mod changes;
 pub mod checks;
+mod closed_reaches;
 mod delivery;
 mod draft;
 mod effects;

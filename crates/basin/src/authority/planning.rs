@@ -19,7 +19,7 @@ use super::stages::{Excused, Prospect};
 use super::standing::Standing;
 use super::swap_precheck::{check_shares, obstacle};
 use super::witness_client::{Courier, in_each};
-use super::{newcomers, succession, words};
+use super::{closed_reaches, newcomers, succession, words};
 use crate::shared::missing_reaches::warn_of_missing_reaches;
 use crate::shared::system::{note, say};
 
@@ -96,7 +96,9 @@ impl Basin<'_> {
             check(&Vec::from_iter(lists), self.registers).map(|warnings| (drafts, warnings))
         };
         let mut packs = Vec::new();
-        in_each(couriers.iter().zip(draft_and_check(requests)?.0), async |(courier, draft)| {
+        let drafts = draft_and_check(requests)?.0;
+        closed_reaches::check_leavers(self.dir, self.registers, &drafts).await?;
+        in_each(couriers.iter().zip(drafts), async |(courier, draft)| {
             match Prospect::of(courier.register.rosters(), &draft) {
                 Some(prospect) => prospect.check(self.dir, self.excused).await,
                 None => Ok(()),
