@@ -83,3 +83,12 @@
 | [2092](bug-2092-the-list-of-alerts-marks-the-wrong-warning.md) | `/alerts.html` says for ever that an expired warning stands (open) | See the entry |
 | [2093](bug-2093-a-stage-that-was-once-too-low-is-never-told-again.md) | A duty stage that was once set too low is never told again (open) | See the entry |
 | [2094](bug-2094-an-exercise-becomes-a-real-notice.md) | The end of an exercise posts a real notice of an extreme flood (open) | See the entry |
+| [2340](bug-2340-settings-without-notify-leave-a-false-flood.md) | Settings that are loaded without `[notify]` leave a false flood for the agency | See the entry |
+| [2341](bug-2341-a-missed-warning-never-ends.md) | A missed warning by former settings never gets its all clear | See the entry |
+| [2342](bug-2342-a-lesser-message-supersedes-a-standing-flood.md) | An exercise or a mistyped stage supersedes a real flood that still stands | See the entry |
+| [2343](bug-2343-a-slow-clock-dates-an-edit-before-the-absence.md) | A slow clock at the start lets an edit hide a missed flood | See the entry |
+| [2344](bug-2344-an-edit-opens-with-a-level-from-before-the-absence.md) | A lowered stage is told by a level from before the relay's absence | See the entry |
+| [2345](bug-2345-a-raised-stage-never-ends-on-a-new-datum.md) | A raised `notify_only` stage never ends after a change of datum | See the entry |
+| [2348](bug-2348-an-old-disk-warns-by-a-mended-stage.md) | A relay with an old disk warns the agency by a stage that was mended since | See the entry |
+| [2350](bug-2350-an-edit-at-the-upgrade-hides-a-missed-flood.md) | An edit at the upgrade hides a missed public flood | See the entry |
+| [2351](bug-2351-a-past-crest-raises-a-standing-warning.md) | A crest from before an edit raises a standing public warning | See the entry |

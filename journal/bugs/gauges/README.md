@@ -71,3 +71,5 @@
 | [2140](bug-2140-a-command-reads-the-share.md) | A gauge's command could read the key share | See the entry |
 | [2280](bug-2280-an-upgrade-silences-commands.md) | The upgrade silences every command that makes a file where it runs | See the entry |
 | [2281](bug-2281-a-command-cannot-read-a-replaced-file.md) | A slow command can never read a file that its logger often replaces | See the entry |
+| [2360](bug-2360-a-row-outweighs-a-header-that-moves-the-level.md) | One row outweighs a header that moves the level | See the entry |
+| [2361](bug-2361-a-bad-row-with-two-words-voids-the-file.md) | A bad row with two words voids the rest of a logger's file | See the entry |

@@ -80,3 +80,4 @@
 | [2182](bug-2182-an-order-holds-a-python-stream.md) | An order holds a Python stream until the next page | See the entry |
 | [2220](bug-2220-verify-refuses-the-list-of-latest-readings.md) | `verify` refuses the answer of `/v1/latest` | See the entry |
 | [2221](bug-2221-audit-refuses-a-byte-order-mark.md) | `audit` refuses a file with a byte order mark | See the entry |
+| [2349](bug-2349-a-relay-never-gets-what-its-paused-peer-regains.md) | A relay does not get the reports that its peer regains without a restart | See the entry |

@@ -55,3 +55,5 @@
 | [1829](bug-1829-a-dropped-seat-did-not-fit.md) | A resize could drop seats that no longer fitted back in | See the entry |
 | [2120](bug-2120-witnesses-that-all-lie-made-up-shares.md) | Witnesses that all lie could make up shares | See the entry |
 | [2121](bug-2121-an-old-reachs-emptied-founder.md) | An emptied founder of an old reach got no share | See the entry |
+| [2300](bug-2300-an-order-waives-the-founders-proof.md) | An order for wire version 12 waived the founders' proof | See the entry |
+| [2320](bug-2320-one-seed-judged-pleading-liars.md) | One seed judged the cost of pleading liars | See the entry |

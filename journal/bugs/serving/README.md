@@ -66,3 +66,6 @@
 | [2264](bug-2264-the-python-client-asks-a-moved-name-at-its-old-address.md) | The Python client asks a source that has moved at its old address (open) | See the entry |
 | [2265](bug-2265-a-python-reach-withholds-what-a-new-one-gives.md) | A Python `Reach` withholds saved readings that a new one gives (open) | See the entry |
 | [2282](bug-2282-a-healthy-witness-has-not-caught-up.md) | A restarted witness passes `/healthz`, and says that it has not caught up | See the entry |
+| [2301](bug-2301-a-short-export-has-too-long-a-line.md) | A short export before many rosters failed its audit | See the entry |
+| [2346](bug-2346-a-hung-backup-holds-up-the-caches-streams.md) | A hung second relay keeps a stream from opening at the cache | See the entry |
+| [2347](bug-2347-the-stream-of-all-reaches-says-unknown-after-a-pause.md) | The cache's `/v1/stream` still calls signed epochs `unknown` after a pause | See the entry |
