@@ -15,5 +15,6 @@ The new script installs a release at once if the format has changed on trial, si
 `BASIN_PROGRAMS` in the trial's unit was rejected. Every station on trial would say that it is ready, and an order could then strand one that goes back.
 
 **Tests.** `test_a_station_that_missed_a_change_of_wire_format_makes_it_on_trial`, with the program of 0.3.0, and `test_a_station_that_changes_its_wire_format_on_trial_cannot_go_back`. The second replaces the expected failure, which demanded that any station that is offline install such a release untried.
+The first needs that program, so two unit tests hold the decision without it: `a_missed_change_takes_an_order_for_this_version_and_three_witnesses_that_speak_it` and `a_program_on_trial_takes_over_only_a_station_that_has_missed_the_change_to_its_version`.
 
 **Cost.** Under the script of 0.3.0 that trial can still fail, as on a bad radio. The station's data are converted by then, so it does not start until the release is published again or installed by hand.

@@ -17,7 +17,7 @@ use basin_cluster::Role;
 use basin_node::keys::{add_kept_rosters, pin_path};
 use basin_node::{CharterFile, OpenReach, StationConfig, Upkeep};
 use basin_reading::warning::Warning;
-use basin_reading::{ReachPhase, Roster};
+use basin_reading::{ReachPhase, Roster, WitnessQuorum};
 use tokio::time::sleep;
 
 use super::programs::{NEXT, OWN};
@@ -49,9 +49,16 @@ pub async fn has_been_missed(config: &Path) -> Result<bool> {
     add_kept_rosters(&mut known, &pin)?;
     let rosters = follow_rosters(&Client::new(REQUEST_TIMEOUT), known, &config.relays).await;
     let roster = rosters.in_force(now_ms());
-    Ok(roster.annex.wire_version == Some(OWN.into())
-        && Spoken::ask(roster.reach, &roster.witnesses).await.alike()
-            >= roster.witness_quorum().one_honest())
+    let speakers = async { Spoken::ask(roster.reach, &roster.witnesses).await.alike() };
+    Ok(speaks_own(roster.annex.wire_version, roster.witness_quorum(), speakers).await)
+}
+
+async fn speaks_own(
+    ordered: Option<u32>,
+    witnesses: WitnessQuorum,
+    speakers: impl Future<Output = usize>,
+) -> bool {
+    ordered == Some(OWN.into()) && speakers.await >= witnesses.one_honest()
 }
 
 fn orders_next(roster: &Roster) -> bool {
@@ -133,4 +140,24 @@ async fn has_an_honest_witness_changed(roster: &Roster) -> bool {
 async fn is_ordered(client: &Client, reach: &OpenReach) -> bool {
     is_due(&reach.archive)
         || orders_next(follow_rosters(client, reach.rosters(), &[]).await.in_force(now_ms()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_missed_change_takes_an_order_for_this_version_and_three_witnesses_that_speak_it() {
+        for (ordered, speakers, has_changed) in [
+            (Some(OWN), 3, true),
+            (Some(OWN), 2, false),
+            (None, 5, false),
+            (Some(OWN - 1), 5, false),
+            (Some(NEXT), 5, false),
+        ] {
+            let said =
+                speaks_own(ordered.map(Into::into), WitnessQuorum::of(5), async { speakers });
+            assert_eq!(said.await, has_changed, "{ordered:?} is ordered, and {speakers} speak it");
+        }
+    }
 }

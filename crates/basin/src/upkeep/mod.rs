@@ -32,11 +32,8 @@ pub fn start(role: Role, config: &Path) -> Result<Upkeep> {
     basin_node::ignore_hangups()?;
     let (programs, upkeep) = (Programs::of(config), Upkeep::default());
     // An update's trial would otherwise run a program that the witnesses no longer hear, and fail.
-    if role == Role::Station
-        && programs.is_next_but_not_installed()
-        && block_on(changeover::has_been_missed(config)).unwrap_or(false)
-    {
-        programs.take_over()?;
+    if role == Role::Station {
+        programs.take_over_if(|| block_on(changeover::has_been_missed(config)))?;
     }
     block_on(programs.resume())?;
     let (shared, config) = (upkeep.clone(), config.to_owned());

@@ -62,12 +62,15 @@ impl Programs {
     }
 
     /// Whether the node spoke the version before this one, and that program could not find this one.
-    pub fn is_next_but_not_installed(&self) -> bool {
+    fn is_next_but_not_installed(&self) -> bool {
         self.earlier_version() == Some(OWN - 1) && !self.path(OWN).exists()
     }
 
-    /// The node speaks this program's version from now on.
-    pub fn take_over(&self) -> Result<()> {
+    /// The node speaks this program's version from now on, if its reach does and no other program could follow.
+    pub fn take_over_if(&self, has_reach_changed: impl FnOnce() -> Result<bool>) -> Result<()> {
+        if !self.is_next_but_not_installed() || !has_reach_changed().unwrap_or(false) {
+            return Ok(());
+        }
         info!("the reach has changed to version {OWN} of the wire format, and this node follows");
         self.save_version(OWN)
     }
@@ -152,5 +155,36 @@ impl Programs {
             Ok(String::from_utf8_lossy(&output.stdout).into_owned())
         };
         run.await.with_context(|| path.display().to_string())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    /// The version that a node speaks after this program has had the chance to take over.
+    fn spoken_after(before: u8, installed: &[u8], has_changed: Result<bool>) -> Option<u8> {
+        let dir = tempfile::tempdir().unwrap();
+        let config = dir.path().join("config.toml");
+        let programs = Programs { dir: dir.path().into(), ..Programs::of(&config) };
+        for path in installed.iter().map(|it| programs.path(*it)) {
+            fs::create_dir(path.parent().unwrap()).unwrap();
+            fs::write(path, "").unwrap();
+        }
+        fs::write(&programs.version_file, before.to_string()).unwrap();
+        programs.take_over_if(|| has_changed).unwrap();
+        programs.saved_version().unwrap()
+    }
+
+    #[test]
+    fn a_program_on_trial_takes_over_only_a_station_that_has_missed_the_change_to_its_version() {
+        let (last, older) = (OWN - 1, OWN - 2);
+        assert_eq!(spoken_after(last, &[last], Ok(true)), Some(OWN));
+        assert_eq!(spoken_after(last, &[last], Ok(false)), Some(last));
+        assert_eq!(spoken_after(last, &[last], Err(anyhow::anyhow!("no charter"))), Some(last));
+        assert_eq!(spoken_after(last, &[last, OWN], Ok(true)), Some(last), "it can change itself");
+        assert_eq!(spoken_after(older, &[older], Ok(true)), Some(older), "it skips a version");
     }
 }
