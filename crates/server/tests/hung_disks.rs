@@ -146,7 +146,7 @@ async fn scrubbing_finds_damage_in_a_reach_while_another_hangs() {
 #[test]
 fn a_station_answers_its_dam_while_a_read_of_its_history_hangs() {
     let _running;
-    let (listener, reach) = (listen("127.0.0.1:0").unwrap(), Reach::hung(1));
+    let (listener, reach, began) = (listen("127.0.0.1:0").unwrap(), Reach::hung(1), Instant::now());
     let address = listener.local_addr().unwrap();
     _running = Server::new([reach.archive.clone()], Limits::node(1)).for_station().spawn(listener);
     let is_answered_within = |patience| {
@@ -160,7 +160,7 @@ fn a_station_answers_its_dam_while_a_read_of_its_history_hangs() {
     };
     assert!(is_answered_within(PATIENCE), "nothing hangs yet");
     let _clients = reach.ask_for_history(address);
-    for _ in 0..15 {
+    while began.elapsed() < PATIENCE {
         assert!(is_answered_within(Duration::from_secs(10)), "it is held up");
         sleep(HEAD_START);
     }

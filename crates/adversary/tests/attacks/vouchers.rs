@@ -135,7 +135,7 @@ fn s6_a_forged_voucher_is_not_kept() {
 }
 
 #[test]
-fn s6_a_station_vouches_for_no_roster_but_the_one_in_force() {
+fn s6_a_station_vouches_for_no_unknown_roster_and_no_former_one_that_seated_no_station() {
     let mut world = World::signing(Plan::of(7, 4));
     let (former, incoming) = (world.roster().scope, world.add_node(Role::Station));
     assert!(world.swap(6, incoming, 60_000).is_some());
@@ -153,4 +153,32 @@ fn s6_a_station_vouches_for_no_roster_but_the_one_in_force() {
     world.run_epochs(1);
     offers.borrow_mut().retain(|topic| matches!(topic, Topic::Voucher(_)));
     assert_eq!(*offers.borrow(), [Topic::Voucher(in_force)]);
+}
+
+#[test]
+fn s6_a_station_vouches_for_no_roster_before_its_date() {
+    let mut world = World::signing(Plan::of(7, 5));
+    let (incoming, witness) = (world.add_node(Role::Station), world.ids(Role::Witness)[4]);
+    let sharing = world.sharings().last().unwrap().id.slot;
+    world.order_swap(6, incoming);
+    assert!(world.run_until(60_000, |it| it.generation() == 1));
+    let (topic, date) = (Topic::Voucher(world.roster().scope), world.roster().from_epoch);
+    let offers = world.tap(move |letter, message| {
+        matches!(message, Message::ToWitness(ToWitness::Signing(it)) if it.topic == topic)
+            .then_some(letter.from)
+    });
+    let ask = |world: &mut World| {
+        let call = Call { topic, sharing, attempt: None };
+        let message = Message::ToStation(ToStation::Signing { permit: None, call });
+        world.inject(witness, 0, message.encode());
+        world.run_for_ms(1000);
+    };
+    let is_early = |it: &World| it.charter.schedule.epoch_at(it.now_ms() + 2000) < date;
+    assert!(is_early(&world));
+    while is_early(&world) {
+        ask(&mut world);
+    }
+    assert_eq!(offers.take(), NOBODY);
+    world.run_epochs(2);
+    assert!(offers.take().contains(&0), "it never vouches");
 }

@@ -41,9 +41,25 @@ fn a_leaver_with_a_crest() -> (World, Rc<Cell<bool>>) {
 }
 
 #[test]
-fn a_leaver_whose_record_nobody_takes_erases_its_share_at_once_and_its_identity_after_60_days() {
+fn a_leaver_whose_record_nobody_takes_erases_its_share_at_once() {
+    let mut world = World::signing(Plan::of(6, 5));
+    cut_off(&mut world);
+    world.run_epochs(2 * MINUTE_EPOCHS);
+    let heir = world.add_node(Role::Station);
+    assert!(world.swap(STATION, heir, 120_000).is_some());
+    assert!(world.retire_without(&[STATION], 120_000));
+    world.lose(|_, message| matches!(message, Message::LateReports(_)));
+    reconnect(&mut world);
+    world.run_epochs(20);
+    assert!(world.node(STATION).is_up() && !world.holds_share(STATION));
+}
+
+#[test]
+fn a_leaver_whose_record_nobody_takes_erases_its_identity_after_60_days() {
     let (mut world, _) = a_leaver_with_a_crest();
-    assert!(world.run_until(60 * DAY_MS, |it| !it.node(STATION).is_up()));
+    world.run_for_ms(59 * DAY_MS);
+    assert!(world.node(STATION).is_up(), "it gives up its record early");
+    assert!(world.run_until(DAY_MS, |it| !it.node(STATION).is_up()));
 }
 
 #[test]

@@ -292,6 +292,7 @@ fn o11_a_closing_or_a_rebuild_does_not_wait_for_gauges_behind_a_datum() {
         send(&mut world, steps);
         let is_enacted = |it: &World| matches!(it.steps()[..], [_, StepState::Enacted { .. }]);
         assert!(world.run_until(2 * MINUTE_MS, is_enacted), "{:?}", world.steps());
+        assert_eq!(world.generation(), if closes { 1 } else { 2 }, "{:?}", world.steps());
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use basin_api::ReportedEvents;
 use basin_api::wire::{OutcomeJson, ReportEventJson, ReportJson, ReportsJson};
 use basin_protocol::roster::Change;
-use basin_reading::{Epoch, Member, Report, Schedule, SignedReport};
+use basin_reading::{Epoch, Member, Outcome, Report, Schedule, SignedReport};
 use basin_relay::ReportRetention;
 
 use crate::kept_reports::{place, spare};
@@ -291,8 +291,8 @@ fn the_latest_reading_of_a_stopped_reach_needs_no_disk() {
 }
 
 /// As from a witness that is joining or has left, which hears of readings and gets no reports.
-#[tokio::test]
-async fn a_reading_that_overtakes_its_reports_from_another_witness_waits_for_them() {
+/// That witness then gives the next reading, which is returned, and of which nobody has reports.
+async fn after_a_reading_has_waited_for_its_reports() -> (Rig, RunningRelay, (Epoch, Outcome)) {
     let mut rig = Rig::new(Group::unhurried(), 1);
     rig.start(0..2);
     let (relay, epoch) = (rig.relay(), rig.group.now());
@@ -315,9 +315,24 @@ async fn a_reading_that_overtakes_its_reports_from_another_witness_waits_for_the
 
     let alone = rig.group.reading_of(epoch + 1, 1450);
     outsider.record(&[alone]);
+    (rig, relay, alone)
+}
+
+#[tokio::test]
+async fn a_reading_that_overtakes_its_reports_from_another_witness_waits_for_them() {
+    let (rig, relay, alone) = after_a_reading_has_waited_for_its_reports().await;
     // Without any reports, it takes a quorum's word for the scale.
     rig.hear_the_others(0);
     relay.until_holding(alone).await;
+}
+
+/// The relay cannot tell it from a reading on a datum whose roster a lying witness hides.
+#[tokio::test]
+#[should_panic(expected = "never happened: it serves the reading")]
+async fn known_issue_a_reading_without_reports_is_served_without_a_quorums_word() {
+    let (_rig, relay, (epoch, outcome)) = after_a_reading_has_waited_for_its_reports().await;
+    let is_served = async || relay.archive.outcome(epoch) == Some(outcome);
+    eventually("it serves the reading", is_served).await;
 }
 
 /// As in a rebuild, where the last voucher names too few of the stations to prove a bound.

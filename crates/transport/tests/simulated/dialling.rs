@@ -482,3 +482,17 @@ fn l2_a_parked_station_knocks_at_each_witness_once_in_twenty_seconds() {
     net.run(ms(200_000));
     assert_eq!(net.counters(5).sent_packets - sent, 5 * 10);
 }
+
+/// It knocks at its witnesses in turn, and only a knock that finds one restarted hurries the others.
+#[test]
+#[should_panic(expected = "the station has not noticed")]
+fn known_issue_a_parked_station_finds_a_restarted_witness_within_two_epochs() {
+    for (witnesses, restarted) in [(5, 0), (5, 1), (5, 2), (5, 3), (5, 4), (1, 0)] {
+        let mut net = Net::connected(witnesses, 1, SLOW);
+        let station = net.nodes.len() - 1;
+        net.nodes[station].transport.park(true, net.now);
+        net.restart(restarted);
+        let time = net.time_to_connect([restarted, station]);
+        assert!(time < 2 * PERIOD, "the station has not noticed");
+    }
+}

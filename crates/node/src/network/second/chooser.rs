@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use basin_reading::NodeKey;
+use basin_transport::Contact;
 
 /// A radio may stall for so long, and then deliver everything.
 const LONGEST_PATIENCE: Duration = Duration::from_secs(2);
@@ -37,14 +38,6 @@ impl Link {
     fn other(self) -> Self {
         if self == Self::First { Self::Second } else { Self::First }
     }
-}
-
-/// What the station's connections say of its witnesses.
-#[derive(Clone, Copy)]
-pub struct Witnesses {
-    pub all: usize,
-    /// Those that are connected, owe no overdue acknowledgement, and answer within [`Chooser::patience`].
-    pub answering: usize,
 }
 
 #[derive(Default)]
@@ -100,10 +93,6 @@ impl Chooser {
         self.has_failed_test
     }
 
-    pub fn patience(&self) -> Duration {
-        self.patience
-    }
-
     /// Notes a packet. If it answers a probe, that comes with its witness and with when the probe was sent.
     pub fn hear(&mut self, link: Link, probe: Option<(NodeKey, Instant)>, now: Instant) {
         if let Some((witness, sent_at)) = probe {
@@ -122,10 +111,12 @@ impl Chooser {
     }
 
     /// Chooses the link, and returns those on which to probe every witness now.
-    pub fn review(&mut self, witnesses: Witnesses, now: Instant) -> Vec<Link> {
-        let is_most = |count| count > witnesses.all / 2;
+    pub fn review(&mut self, witnesses: &[Contact], now: Instant) -> Vec<Link> {
+        let is_most = |count| count > witnesses.len() / 2;
+        let is_in_time = |it: &&Contact| it.is_answering && it.round_trip <= Some(self.patience);
+        let answering = witnesses.iter().filter(is_in_time).count();
         // A station without a level sends nothing that is acknowledged, but still hears every epoch.
-        let is_doubted = !is_most(witnesses.answering) || self.quiet_at() <= now;
+        let is_doubted = !is_most(answering) || self.quiet_at() <= now;
         self.doubted_since = is_doubted.then(|| self.doubted_since.unwrap_or(now));
         for record in &mut self.records {
             record.answers.retain(|_, until| now < *until);

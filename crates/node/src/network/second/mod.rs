@@ -25,7 +25,7 @@ use basin_transport::{Contact, Transport, Versions};
 use rustix::event::epoll;
 use tracing::{info, warn};
 
-use self::chooser::{Chooser, Link, Witnesses};
+use self::chooser::{Chooser, Link};
 use self::socket::Socket;
 pub use self::socket::second_link_obstacle;
 use super::batches;
@@ -136,13 +136,11 @@ impl TwoLinks {
     /// Probes, and changes links if need be. Returns when it must be called again at the latest.
     pub fn review(&self, transport: &mut Transport, now: Instant) -> Instant {
         let (contacts, state) = (Vec::from_iter(transport.contacts()), &mut *lock(&self.state));
-        let is_quick = |it: &&Contact| it.round_trip <= Some(state.chooser.patience());
-        let answering = contacts.iter().filter(|it| it.is_answering).filter(is_quick).count();
         let former = state.chooser.in_use();
         state.probes.retain(|it| {
             now < it.sent_at + LONGEST_PROBE && contacts.iter().any(|to| to.key == it.witness)
         });
-        for link in state.chooser.review(Witnesses { all: contacts.len(), answering }, now) {
+        for link in state.chooser.review(&contacts, now) {
             self.probe(link, &contacts, state, now);
         }
         let has_moved = state.chooser.in_use() != former;

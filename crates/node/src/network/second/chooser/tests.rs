@@ -37,10 +37,13 @@ impl Scene {
             if reached[used as usize] > 0 {
                 self.chooser.hear(used, None, now);
             }
-            let is_quick = self.round_trips[used as usize] <= self.chooser.patience();
-            let in_time = if is_quick { reached[used as usize].into() } else { 0 };
-            let answering = if self.has_level { in_time } else { 4 };
-            for link in self.chooser.review(Witnesses { all: 4, answering }, now) {
+            let witnesses = [0, 1, 2, 3].map(|it| Contact {
+                key: NodeKey([it; 32]),
+                address: None,
+                is_answering: it < reached[used as usize] || !self.has_level,
+                round_trip: self.has_level.then_some(self.round_trips[used as usize]),
+            });
+            for link in self.chooser.review(&witnesses, now) {
                 self.probes[link as usize] += 1;
                 let at = now + self.round_trips[link as usize];
                 self.answers.extend((0..reached[link as usize]).map(|it| (at, link, it, now)));
