@@ -31,6 +31,8 @@ It asks for no narrow bound. Stations sign their scale, so honest gauges that di
 
 ## At a station or a witness
 
+These keep only the check for a leap. The gate below was built in the commit "Hold a reading back at stations and witnesses until its scale is proved", and [removed again](#why-it-was-removed).
+
 The protocol records their readings, and its votes, warnings and pages rest on them. So the reading is recorded as before, and the archive hides it from clients. The protocol reads the store below that gate, so no rule of voting has changed.
 
 The protocol tells the archive of each proposal and permit that it has checked. Either is a quorum's vote for a level under a known roster, and no quorum votes on an old scale after a calibration's date.
@@ -47,3 +49,16 @@ In the simulator, none of 35 nodes got a reading before its proof in 20 calm epo
 
 **The check for a leap stays.** A station that has left must answer on one witness's or relay's word (N13), and a relay without reports must copy a reach that has no witnesses. Neither can demand a proof.
 A backup does not carry the doubt either, so a reading that is backed up while in doubt is served after a restore.
+
+### Why it was removed
+
+Within a quarter of an hour, an independent test and CI showed four faults. None took a liar or a datum, whereas the bug that the gate mends takes both.
+
+| Fault | Cause |
+|---|---|
+| A witness that missed a parked reach's turn gave an old `latest`, and passed `/healthz` (bug 2410) | `latest` fell back to the last proved reading, and still counted as current |
+| In a parked reach, witnesses and stations called readings that they held `unknown` (2411) | A parked witness answers no question about the present, so no doubt could be lifted |
+| A witness without a quorum called a reading `unknown`, and served it under `reports` (2412) | The gate took no bracket of reports as a proof, and that route read below it |
+| A relay of over 256 reaches held its readings back | It shares the nodes' code for commits, which raised the doubt, and has no protocol to lift it |
+
+A next try must take reports as a proof, work in a parked reach, and raise the doubt in the driver, not in the store.

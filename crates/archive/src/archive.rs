@@ -31,7 +31,6 @@ use crate::scrub::ReadingBack;
 use crate::standing::Standing;
 use crate::store::{Durability, MissedProofs};
 use crate::undecided::Undecided;
-use crate::unproved::Unproved;
 use crate::{Conflict, DiskSpace, MissedRun, Pages, Store, StoreError, lock};
 
 /// What the owner of an archive tells its operator.
@@ -100,7 +99,6 @@ struct Shared {
 
     rosters: Mutex<Chain>,
     keeping: Keeping,
-    unproved: Unproved,
     voucher: Mutex<Option<Arc<SignedVoucher>>>,
     endorsement: Mutex<Option<Arc<Endorsement>>>,
     missed: MissedProofs,
@@ -139,7 +137,6 @@ impl Archive {
 
             rosters: Mutex::default(),
             keeping: Keeping::default(),
-            unproved: Unproved::open(dir)?,
             missed: MissedProofs::open(dir)?,
             reports: Reports::default(),
             voucher: Mutex::default(),
@@ -368,21 +365,13 @@ impl Archive {
         self.is_healthy();
     }
 
-    /// As clients may see it. A reading that is [held back](Archive::first_held_back) is only in the store.
     pub fn outcome(&self, epoch: Epoch) -> Option<Outcome> {
-        let outcome = self.0.store.outcome(epoch);
-        outcome.filter(|it| *it == Outcome::Missed || self.first_held_back(epoch..=epoch).is_none())
+        self.0.store.outcome(epoch)
     }
 
     /// One entry for each epoch of the range, which the caller keeps short.
     pub fn outcomes(&self, epochs: RangeInclusive<Epoch>) -> Vec<Option<Outcome>> {
-        let mut outcomes = self.0.store.outcomes(epochs.clone());
-        if let Some(first) = self.first_held_back(epochs.clone()) {
-            for outcome in outcomes.iter_mut().skip((first - epochs.start()) as usize) {
-                outcome.take_if(|it| *it != Outcome::Missed);
-            }
-        }
-        outcomes
+        self.0.store.outcomes(epochs)
     }
 
     /// How many outcomes it has found damaged since it was opened, and the epoch after the newest.
@@ -429,7 +418,7 @@ impl Archive {
         }
         for first in firsts.filter(matters) {
             let undecided = self.page(first)?.page.undecided;
-            if undecided.iter().any(|&epoch| self.0.store.outcome(epoch).is_some()) {
+            if undecided.iter().any(|&epoch| self.outcome(epoch).is_some()) {
                 return Some(false);
             }
         }
@@ -443,7 +432,7 @@ impl Archive {
 
     /// The newest signed outcome.
     pub fn latest(&self) -> Option<OutcomeJson> {
-        let (epoch, outcome) = self.newest_proved().filter(|_| !self.lacks_rosters())?;
+        let (epoch, outcome) = self.0.store.newest_signed().filter(|_| !self.lacks_rosters())?;
         let bound_mm = outcome.level_mm().and_then(|it| self.bound_of_the_latest(epoch, it));
         Some(OutcomeJson { bound_mm, ..self.json_without_bound(epoch, Some(outcome)) })
     }
@@ -571,10 +560,6 @@ impl Archive {
 
     pub fn dir(&self) -> &Path {
         &self.0.dir
-    }
-
-    pub(crate) fn unproved(&self) -> &Unproved {
-        &self.0.unproved
     }
 
     pub(crate) fn keeping(&self) -> &Keeping {

@@ -27,7 +27,6 @@ mod scrub;
 mod standing;
 mod store;
 mod undecided;
-mod unproved;
 #[allow(clippy::disallowed_methods, reason = "it reads a device")]
 pub mod vmclock;
 

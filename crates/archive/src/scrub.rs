@@ -130,7 +130,7 @@ impl Archive {
         if page.undecided.is_empty() && page.missed.is_empty() {
             return;
         }
-        for (epoch, outcome) in page.epochs().zip(self.store().outcomes(page.epochs())) {
+        for (epoch, outcome) in page.epochs().zip(self.outcomes(page.epochs())) {
             if outcome.and_then(Outcome::level_mm).is_some() && !page.has_reading(epoch) {
                 let mut unlisted = lock(self.unlisted());
                 if unlisted.insert(epoch) && unlisted.len() > MOST_UNLISTED_READINGS {
@@ -154,7 +154,7 @@ impl Archive {
         let Some(first_epoch) = self.earliest_epoch() else { return false };
         let mut next = first_epoch.max(*epochs.start());
         for page in self.pages(next..=*epochs.end()).into_iter().map(|it| it.page) {
-            let mut outcomes = page.epochs().zip(self.store().outcomes(page.epochs()));
+            let mut outcomes = page.epochs().zip(self.outcomes(page.epochs()));
             let is_whole = outcomes.all(|(epoch, outcome)| match outcome {
                 Some(outcome) => outcome.level_mm().is_some() || !page.has_reading(epoch),
                 None => page.undecided.contains(&epoch),

@@ -243,7 +243,6 @@ impl Archive {
 
     pub fn holds_all_between_latest_and(&self, end: Epoch) -> bool {
         self.holds_all(self.store().newest_signed().map_or(0, |(epoch, _)| epoch)..end)
-            && self.first_held_back(0..=end.saturating_sub(1)).is_none()
     }
 
     /// Whether it is in touch, and still copying the history that it is to keep.

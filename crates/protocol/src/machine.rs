@@ -25,8 +25,8 @@ use std::sync::Arc;
 
 use basin_reading::warning::Warning;
 use basin_reading::{
-    ChainPosition, ChallengeAnswer, Endorsement, Epoch, GroupKey, Member, NodeKey, Nonce, Outcome,
-    Roster, Score, SignedPage, SignedPresent, SignedReport, SignedVoucher, Signers,
+    ChallengeAnswer, Endorsement, Epoch, GroupKey, Member, NodeKey, Nonce, Outcome, Roster, Score,
+    SignedPage, SignedPresent, SignedReport, SignedVoucher, Signers,
 };
 pub use basin_reputation::Review;
 use bytes::Bytes;
@@ -219,9 +219,6 @@ pub enum Action {
     /// The node has newly checked these reports of an open epoch. Serve them to relays and dams, without
     /// waiting for any write.
     Reports(Epoch, Vec<SignedReport>),
-    /// The node has checked a quorum's votes for a level of this epoch. So its rosters, which end at this
-    /// position, give the scale of that epoch and of all before it. Serve no reading without such a proof (O11).
-    ScaleProved(Epoch, ChainPosition),
     /// A witness has checked these reports of past epochs, all of one station. Save them for the relays,
     /// holding up no other write (A9).
     LateReports(Vec<(Epoch, SignedReport)>),

@@ -29,8 +29,6 @@ const FETCH_WAIT: Duration = Duration::from_millis(400);
 /// The same where that is the only way to old epochs, or where copying them may have used up a
 /// witness's ration. It leaves time to ask other witnesses.
 const METERED_FETCH_WAIT: Duration = Duration::from_millis(1500);
-/// How long a client waits for the proof of a reading's scale: a round that is running, and one more.
-const PROOF_WAIT: Duration = Duration::from_secs(1);
 /// In that time the witnesses give a metered station the rest of a long range (B2).
 const RETRY_LATER: [(axum::http::HeaderName, &str); 1] = [(RETRY_AFTER, "5")];
 const PART_EPOCHS: u64 = 125;
@@ -388,12 +386,6 @@ pub async fn fetch(api: &Api, archive: &Archive, epochs: RangeInclusive<Epoch>) 
     let is_metered = archive.fetches_on_request() || (!api.is_relay() && archive.is_copying());
     let wait = if is_metered { METERED_FETCH_WAIT } else { FETCH_WAIT };
     tokio::time::timeout(wait, filled).await.ok();
-    let proved = async {
-        while archive.first_held_back(epochs.clone()).is_some() {
-            changes.changed().await.ok();
-        }
-    };
-    tokio::time::timeout(PROOF_WAIT, proved).await.ok();
 }
 
 /// Newest first. A node fetches with an epoch those before it in its page.

@@ -22,7 +22,6 @@
 The tests are `a_lying_witness_gets_no_reading_served_after_the_least_change_of_datum_or_a_restart`, `one_honest_witness_proves_a_reading_by_its_reports_or_by_the_others_word` and `a_leap_is_still_held_back_after_a_restart`.
 A relay that gets a reading with neither proof now leaves it a gap, and warns of no flood by it.
 
-**The third fix.** A station or witness holds a reading back from clients until a quorum's votes or word prove its scale: [decision](../../relays/proofs-of-a-datum.md#at-a-station-or-a-witness).
-The tests are `o11_a_reading_without_a_proof_of_its_scale_is_a_gap_to_clients_even_after_a_restart`, `a_station_serves_a_bare_reading_only_on_a_quorums_word_for_its_rosters` and `o11_a_reading_that_a_witness_hands_over_alone_proves_no_scale`.
+**A third fix was undone.** A station or witness held a reading back from clients until a quorum's votes or word proved its scale. That gave [wrong answers with no liar](../../relays/proofs-of-a-datum.md#why-it-was-removed).
 
-**Left.** A change of datum of under 10 m, or no earlier reading, at a station that has left or a relay that holds no report at all (`known_issue_a_lying_witness_gets_no_reading_served…`).
+**Left.** A change of datum of under 10 m, or no earlier reading, at a station, a witness, or a relay that holds no report at all (`known_issue_a_lying_witness_gets_no_reading_served…`).

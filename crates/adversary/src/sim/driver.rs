@@ -282,7 +282,7 @@ impl World {
                     }
                 }
             }
-            Action::Reports(..) | Action::LateReports(_) | Action::ScaleProved(..) => {}
+            Action::Reports(..) | Action::LateReports(_) => {}
             Action::ChallengeAnswered(_, answer) => node.challenge_answers.push(answer),
             Action::Answered(_, answer) => node.answers.push(answer),
             Action::Ruling(ruling) => node.rulings.push(ruling),

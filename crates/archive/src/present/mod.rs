@@ -235,7 +235,6 @@ impl Archive {
             |it: Question| (it.nonce.and_then(|_| paths.next()).unwrap_or_default(), it);
         let mut waiting = Vec::from_iter(questions.into_iter().map(with_path));
         let (began, leap, mut is_confirmed) = (since_boot(), self.unexplained_leap(), false);
-        let newest_reading = self.begin_to_prove();
         rounds.answers.send_replace(Answers::to(batch.root()));
         let tries = if waiting.is_empty() && self.knows_the_time() { 1 } else { TRIES };
         for tries_left in (0..tries).rev() {
@@ -262,7 +261,6 @@ impl Archive {
             is_confirmed |= confirmed.is_some();
             if confirmed.is_some() {
                 self.trust_its_rosters();
-                newest_reading.into_iter().for_each(|it| self.prove_through(it));
                 leap.into_iter().for_each(|it| self.accept_the_leap(it));
             }
             rounds.is_in_touch.store(is_confirmed, Release);

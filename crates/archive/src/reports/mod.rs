@@ -289,7 +289,7 @@ impl Archive {
         let json = |(station, report)| ReportJson::new(station, report, roster.annex.scale);
         let reports = Vec::from_iter(by_seat(&roster, reports).map(json));
         reports.first()?;
-        let (outcome, levels) = (self.store().outcome(epoch), reports.iter().map(|it| it.level_mm));
+        let (outcome, levels) = (self.outcome(epoch), reports.iter().map(|it| it.level_mm));
         let level_mm = outcome.and_then(Outcome::level_mm);
         let bound_mm = level_mm.and_then(|it| bound_mm(it, levels, roster.quorum()));
         let outcome = self.json_without_bound(epoch, outcome);

@@ -81,7 +81,7 @@ struct Overlay<'a> {
 
 impl Overlay<'_> {
     fn outcomes(&self, epochs: RangeInclusive<Epoch>) -> Vec<Option<Outcome>> {
-        let held = epochs.clone().zip(self.archive.store().outcomes(epochs));
+        let held = epochs.clone().zip(self.archive.outcomes(epochs));
         held.map(|(epoch, held)| *self.new.outcomes.get(&epoch).unwrap_or(&held)).collect()
     }
 
@@ -106,11 +106,7 @@ impl Overlay<'_> {
 
 impl Ledger for Overlay<'_> {
     fn outcome(&self, epoch: Epoch) -> Option<Outcome> {
-        self.new
-            .outcomes
-            .get(&epoch)
-            .copied()
-            .unwrap_or_else(|| self.archive.store().outcome(epoch))
+        self.new.outcomes.get(&epoch).copied().unwrap_or_else(|| self.archive.outcome(epoch))
     }
 
     fn newest(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {

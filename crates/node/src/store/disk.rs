@@ -64,14 +64,6 @@ impl Write {
     }
 }
 
-fn newest_reading(writes: &[Write]) -> Option<Epoch> {
-    let outcomes = writes.iter().flat_map(|it| match it {
-        Write::Outcomes(outcomes) => &outcomes[..],
-        _ => &[],
-    });
-    outcomes.filter(|it| it.1 != Outcome::Missed).map(|it| it.0).max()
-}
-
 /// After an error it must not be used again.
 pub struct Disk {
     pub store: Store,
@@ -106,7 +98,7 @@ impl Disk {
         let mut outcomes = Vec::from_iter(readings.chain(misses));
         let epochs = outcomes.iter().map(|it| it.0).collect();
         // A reading may have replaced a `missed` since.
-        outcomes.retain(|it| it.1 != Outcome::Missed || archive.store().outcome(it.0).is_none());
+        outcomes.retain(|it| it.1 != Outcome::Missed || archive.outcome(it.0).is_none());
         let runs = load(saved, PROOF_PREFIX)
             .map(|(run, proof): (RangeInclusive<Epoch>, Vec<u8>)| (run, proof.into()));
         archive.record_unsynced(runs.collect(), &outcomes).context(CANNOT_RECORD)?;
@@ -124,7 +116,6 @@ impl Disk {
         self.reports.update(&mut self.store.state, &self.archive);
         let (mut news, mut is_its_turn) = (Journaled::default(), false);
         for run in writes.chunk_by(|a, b| a.is_for_the_archive() && b.is_for_the_archive()) {
-            newest_reading(run).into_iter().for_each(|it| self.archive.expect_a_reading(it));
             match run {
                 [Write::Put(label, value)] => self.store.put(label, value)?,
                 [Write::Erase(label)] => self.store.erase(label)?,

@@ -4,7 +4,6 @@ use basin_reading::{NodeKey, Page, Reading};
 
 use super::{Node, Turn};
 use crate::history::Learned;
-use crate::machine::Action;
 use crate::signing::Topic;
 use crate::station::Station;
 use crate::verdict::Proof;
@@ -87,7 +86,6 @@ impl Node {
         let kept = self.known.history.keep(learned, turn.ledger);
         let mut effects = Vec::new();
         for Reading { epoch, .. } in permits {
-            turn.actions.push(Action::ScaleProved(epoch, self.known.rosters.newest().position()));
             if let Some(witness) = &mut self.witness {
                 effects.extend(witness.on_permit(turn.view(&self.known), epoch));
             }
@@ -105,6 +103,7 @@ mod tests {
     use super::*;
     use crate::fixture::Reach;
     use crate::history;
+    use crate::machine::Action;
     use crate::node::tests::{hear, start, start_on};
     use crate::wire::Message;
 

@@ -11,7 +11,6 @@ use crate::agreement::{Grounded, Instance, Proposal, ReportList, Reports};
 use crate::consensus::Settled;
 use crate::history::Learned;
 use crate::log::{Record, check_head};
-use crate::machine::Action;
 use crate::offence::Offence;
 use crate::verdict::{Permit, Precommits, Proof};
 use crate::view::{Effect, View};
@@ -76,7 +75,6 @@ impl Station {
         if self.echoes.told(proposal.epoch, proposal.level_mm).is_some() {
             self.promise.settle(proposal.epoch);
         }
-        effects.push(Effect::Act(Action::ScaleProved(proposal.epoch, rosters.newest().position())));
         effects.extend(permit.map(keep));
         Ok(effects)
     }

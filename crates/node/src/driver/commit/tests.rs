@@ -232,8 +232,10 @@ fn hung_work_holds_up_no_other_and_leaves_only_the_lasting_threads_behind() {
     }
 }
 
-fn charter() -> Roster {
-    Roster {
+#[test]
+fn o11_a_reading_that_shares_a_commit_with_its_roster_is_never_served_without_its_datum() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut roster = Roster {
         reach: ReachId(1),
         schedule: Schedule { period_ms: 5000, phase_ms: 0 },
         generation: 0,
@@ -243,39 +245,9 @@ fn charter() -> Roster {
         stations: Vec::new(),
         witnesses: Vec::new(),
         annex: Default::default(),
-    }
-}
-
-#[test]
-fn o11_a_reading_that_shares_a_commit_with_its_roster_is_never_served_without_its_datum() {
-    let (dir, mut roster) = (tempfile::tempdir().unwrap(), charter());
+    };
     roster.annex.datum = "ODN".to_owned().try_into().ok();
     let mut disk = open(dir.path()).0;
     disk.commit(&[Write::Rosters(Vec::new(), vec![(roster.into(), None)]), reading(5)]).unwrap();
-    disk.archive.prove_the_scale(5, charter().position());
     assert_eq!(disk.archive.latest().unwrap().datum.unwrap().as_str(), "ODN");
-}
-
-#[test]
-fn o11_a_reading_without_a_proof_of_its_scale_is_a_gap_to_clients_even_after_a_restart() {
-    let dir = tempfile::tempdir().unwrap();
-    let start = || {
-        let mut disk = open(dir.path()).0;
-        disk.commit(&[Write::Rosters(Vec::new(), vec![(charter().into(), None)])]).unwrap();
-        disk
-    };
-    let mut disk = start();
-    disk.archive.prove_the_scale(5, charter().position());
-    disk.commit(&[reading(5), reading(6)]).unwrap();
-    assert_eq!(disk.archive.outcomes(5..=6), [Some(signed(7)), None]);
-    drop(disk);
-
-    let disk = start();
-    let archive = &disk.archive;
-    assert_eq!([5, 6].map(|it| archive.outcome(it)), [Some(signed(7)), None]);
-    assert_eq!(Unrecorded::default().over(archive).outcome(6), Some(signed(7)));
-    archive.prove_the_scale(6, Roster { generation: 1, ..charter() }.position());
-    assert_eq!(archive.latest(), None, "the proof needs a roster that the archive lacks");
-    archive.prove_the_scale(7, charter().position());
-    assert_eq!(archive.latest().unwrap().epoch, 6);
 }
