@@ -44,7 +44,9 @@ def test_a_witness_that_stalls_holds_up_no_copying_from_the_others(tmp_path: Pat
         basin.up()
         epoch = basin.next_outcome()["epoch"]
         leaf = f"reports?from={epoch}&to={epoch}&raw=yes"
-        basin.next_outcome()
+        # By then w5's journal has let those reports go, and the others have nothing left to ask w1.
+        while basin.next_outcome()["epoch"] < epoch + 26:
+            pass
         for name in ("relay1", "w1", "w5"):
             basin.kill(name)
         shutil.rmtree(basin.config_file("w5").with_name("data") / "r01/archive/reports")

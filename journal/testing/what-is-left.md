@@ -1,6 +1,6 @@
 # The wrong answers and losses that are left
 
-This page has one row for each case that is bold in [the known issues](../../docs/known-issues.md), in the same order. That page names the tests, and also has the cases that only cost time.
+This page says why the main cases that are bold in [the known issues](../../docs/known-issues.md) stay. The others have their reasons in their bugs' entries. That page names the tests, and also has the cases that only cost time.
 
 **Forced** means that two runs look alike to the honest and demand different actions. **Choice** means that a fix is possible, at a price that was not paid.
 The older entries that are linked here argue with four witnesses. With five, most of their cases take one faulty witness more.
@@ -14,7 +14,7 @@ The older entries that are linked here argue with four witnesses. With five, mos
 | The scorecard misses a drift, or flags a sound gauge | Forced while the lags are unknown: [case 13](limits-checked.md). The one flag in 320 trials is not forced, and [the rules that were tried](../gauges/scoring-by-medians.md) did not end it |
 | A dam that was paused with all its clocks shows an old level | Choice, where [no hypervisor shows the pause](../dams/a-roster-endorsed-by-the-last.md#a-paused-dam). It looks like a dam whose sources are silent for a second. To ask the witnesses at each poll blinded it in 61 polls of 10,000: [trial](../dams/asking-at-each-poll.md) |
 | A message stands until it expires, after its consumer has changed relays | Forced while the relays cannot reach each other, since CAP ends a message only by its name: [options](../relays/levels-without-reports.md#messages-that-another-relay-has-written). That a relay without a flood does not ask its peers is a choice, which saves a request a second for each reach |
-| A server that has missed a calibration of under 10 m gives new readings on the old datum | Forced beside a lying witness while the signed text has no datum. That stations answer a witness whose roster they do not know is a choice, since an old position could deny it readings for good: [decision](../relays/readings-before-their-rosters.md#a-reading-without-its-datum-p121) |
+| A station or witness that has missed a calibration of under 10 m gives new readings on the old datum | Not forced. A gate was built, gave wrong answers with no liar, and [was removed](../relays/proofs-of-a-datum.md#why-it-was-removed) |
 
 ## Stations
 
@@ -31,7 +31,6 @@ The older entries that are linked here argue with four witnesses. With five, mos
 | Three witnesses cause a false `missed`, readings out of order, or a fork | Forced beside liars, since two quorums then share no honest witness: [five witnesses](../agreement/five-witnesses.md), [restores](../disks/every-start-may-be-a-restore.md). The false `missed` after restores alone is a choice: the rule that ends it would leave [every blackout undecided](../agreement/epochs-close-in-order.md#what-we-tried-and-took-back) |
 | Two readings are signed | Forced, because each side of a cut looks like a healthy reach with one dead witness: [case 3](limits-checked.md), [five witnesses](../agreement/five-witnesses.md) |
 | Lying witnesses move the signed level by up to the tolerance | Choice. A station cannot tell a report that was left out from one that was never sent: [trial](../agreement/trials-on-the-agreement.md). Dams go by the bracket |
-| Every witness lies, and stations get shares that never sign | Choice. Stations take the word of all witnesses, which saves each 9 KB in every sharing. The older sharing still signs: [decision](../keys/signed-foundings-and-commitments.md#made-up-shares) |
 | Reports are lost while every relay is away | Forced once the witnesses' disks are full or lost, since nothing else deletes them: [decision](../relays/receipts-for-reports.md) |
 
 ## Keys
@@ -39,12 +38,12 @@ The older entries that are linked here argue with four witnesses. With five, mos
 | Case | Why it stays |
 |---|---|
 | The key is lost with its shares, and with their parts or the authority's key | Forced. Whatever the survivors can rebuild, a thief of the same things can: [case 8](limits-checked.md), [rebuilding](../keys/rebuilding-a-reach.md) |
-| `retire` loses the key | Choice. Dealings that anybody can check would need no word from a silent station, but they take a new ceremony: [case 11](limits-checked.md), [bug 44](../bugs/keys/bug-44-old-shares-stay.md) |
+| `retire` loses the key | Forced with the present ceremony, since [no count of confirmations is safe](../keys/retiring-in-two-stages.md). Dealings that anybody can check would need no word from a silent station, but they take a new one: [case 11](limits-checked.md), [bug 44](../bugs/keys/bug-44-old-shares-stay.md) |
 | Liars get the key from leavers' or lost disks | Forced, because no message can show that a disk is locked away or destroyed: [case 11](limits-checked.md), [odd reaches](../keys/leavers-of-an-odd-reach.md) |
 | Old shares from before a resize give the key | Forced, because the key stays the same, and no message can show that a copy of a share is gone: [decision](../keys/resizing.md#the-model) |
 | The authority's key and three witnesses' disks give the key | Choice. It is the price of a reach that outlives its stations: [decision](../keys/rebuilding-a-reach.md) |
 | One nonce signs twice | Choice. Each cure adds a round trip to every attempt to sign: [decision](../keys/nonces-and-copies.md) |
-| A gauge's command reads the station's share | The command runs as the station's user. No confinement was built |
+| A gauge's command reads the station's share | Choice, until the keeper confines it. To confine every command stopped a reach that followed the last manual (bug 2280) |
 | Former witnesses' keys mislead a station | Forced while the station reaches no relay, since the thief shows it what a blackout would: [case 4](limits-checked.md), [the stop](../agreement/epochs-close-in-order.md#the-four-traps) |
 | A level passes for up to four periods and 2 s younger | Choice. The stations sign only an epoch, and their answer needs time to come: [decision](../dams/the-stations-answer-a-challenge.md#what-is-left) |
 | A running dam's sources hide a swap | Choice. A challenge each minute would use up the ration that a start needs: [decision](../dams/the-stations-answer-a-challenge.md#the-ration). To count missed swaps faster would blind a dam that loses its witnesses: [decision](../dams/dams-act-on-the-bracket.md#what-the-first-design-missed) |
