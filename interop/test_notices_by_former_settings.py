@@ -73,13 +73,11 @@ def test_a_missed_warning_ends_though_its_stage_is_raised_a_little(valley, agenc
     raise_the_stage_in_a_missed_flood(valley, agency, 6200)
 
 
-@pytest.mark.xfail(strict=True, raises=UnendedError, reason="only the feed gives an all clear")
-def test_known_issue_a_missed_warning_ends_though_its_stage_is_raised(valley, agency):
+def test_a_missed_warning_ends_though_its_stage_is_raised(valley, agency):
     raise_the_stage_in_a_missed_flood(valley, agency, 7000)
 
 
-@pytest.mark.xfail(strict=True, raises=UnendedError, reason="only the feed gives an all clear")
-def test_known_issue_a_missed_warning_ends_though_the_wait_is_shortened(valley, agency):
+def test_a_missed_warning_ends_though_the_wait_is_shortened(valley, agency):
     miss_a_flood(valley, 6500, 1000, more="all_clear_after_s = 20")
     valley.set_stages(PUBLIC)
     start_the_relay(valley)
@@ -107,8 +105,7 @@ def test_a_mended_stage_warns_no_more(valley, agency):
     mend_a_stage_that_was_too_low(valley, agency, notifies_meanwhile=True)
 
 
-@pytest.mark.xfail(strict=True, raises=FalseNoticeError, reason="such settings make no edition")
-def test_known_issue_a_stage_that_is_mended_without_notify_warns_no_more(valley, agency):
+def test_a_stage_that_is_mended_without_notify_warns_no_more(valley, agency):
     mend_a_stage_that_was_too_low(valley, agency, notifies_meanwhile=False)
 
 
@@ -126,9 +123,8 @@ def test_a_standing_flood_wakes_somebody_after_an_edit(valley, agency):
     start_in_a_flood(valley, agency, PUBLIC | {"Watch": 2900}, "Actual")
 
 
-@pytest.mark.xfail(strict=True, raises=UntoldError, reason="any later message supersedes it")
 @pytest.mark.parametrize(("major_mm", "status"), [(6000, "Exercise"), (60_000, "Actual")])
-def test_known_issue_a_lesser_message_supersedes_no_flood(valley, agency, major_mm, status):
+def test_a_lesser_message_supersedes_no_flood(valley, agency, major_mm, status):
     start_in_a_flood(valley, agency, PUBLIC | {"Major": major_mm}, status)
 
 
@@ -147,8 +143,7 @@ def test_a_stage_ends_on_a_new_datum(valley, agency):
     change_the_datum_under_a_stage(valley, agency, 6000)
 
 
-@pytest.mark.xfail(strict=True, raises=UnendedError, reason="the told stage is not carried over")
-def test_known_issue_a_raised_stage_ends_on_a_new_datum(valley, agency):
+def test_a_raised_stage_ends_on_a_new_datum(valley, agency):
     change_the_datum_under_a_stage(valley, agency, 7000)
 
 
@@ -204,8 +199,7 @@ def test_new_stages_do_not_open_with_a_level_from_before_an_absence(valley, agen
     lower_a_stage_after_a_missed_fall(valley, agency, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=FalseNoticeError, reason="it sees no gap yet")
-def test_known_issue_nor_do_they_while_the_witnesses_are_away(valley, agency):
+def test_nor_do_they_while_the_witnesses_are_away(valley, agency):
     lower_a_stage_after_a_missed_fall(valley, agency, 14)
 
 
@@ -222,8 +216,7 @@ def test_a_missed_warning_ends_after_its_wait(valley, agency):
     miss_a_flood_and_its_wait(valley, agency, changes_the_datum=False)
 
 
-@pytest.mark.xfail(strict=True, raises=UnendedError, reason="only the feed gives an all clear")
-def test_known_issue_a_missed_warning_ends_though_the_datum_changes_in_its_wait(valley, agency):
+def test_a_missed_warning_ends_though_the_datum_changes_in_its_wait(valley, agency):
     miss_a_flood_and_its_wait(valley, agency, changes_the_datum=True)
 
 

@@ -33,7 +33,7 @@ use futures_util::future::join_all;
 use tokio::sync::watch;
 
 pub use crate::alerts::{AlertMemory, Borrower, Wording};
-use crate::alerts::{Borrowed, Feed, Given, Task};
+use crate::alerts::{Borrowed, Feed, Given, Task, Telling};
 pub use crate::config::{AlertStatus, Config, Issuer, Place, ResponseType, Severity, Stage};
 pub use crate::datum::{DatumStages, Levels, StagesByDatum};
 pub use crate::notices::Notify;
@@ -86,28 +86,25 @@ impl Residents {
         let unopened =
             config.reaches.iter().filter(|it| !reaches.contains_key(&it.reach)).cloned().collect();
         let client = Client::for_other_systems(POST_TIMEOUT);
-        let notifier = |reach: &Reach| {
+        let feed = config.alerts.clone().map(|issuer| Feed::new(issuer, http));
+        let (mut tasks, mut notifiers) = (Vec::new(), Vec::new());
+        for reach in reaches.values() {
             reach.archive.set_process_warnings("posting", Vec::new());
-            let (notify, status) = (config.notify.clone()?, config.alerts.as_ref()?.status);
-            let [_, place] = config.place(reach.place.reach).public_and_duty();
-            let (reach, client, memory) = (reach.clone(), client.clone(), memory.clone());
-            Some(Notifier {
-                outbox: memory.outbox(&reach),
-                reach,
-                subject: Subject { place, status },
-                notify,
-                client,
-                memory,
-            })
-        };
-        let notifiers = Vec::from_iter(reaches.values().map(notifier));
-        let feed = config.alerts.map(|issuer| Feed::new(issuer, http));
-        let task = |(reach, notifier): (&Reach, &Option<Notifier>)| {
-            let telling = notifier.as_ref().map(|it| (it.outbox.clone(), it.subject.clone()));
-            Task::open(reach.clone(), &config.title, feed.as_ref(), memory, telling)
-        };
-        let tasks = reaches.values().zip(&notifiers).map(task).collect();
-        let notifiers = notifiers.into_iter().flatten().collect();
+            let telling = config.alerts.as_ref().map(|issuer| {
+                let [_, place] = config.place(reach.place.reach).public_and_duty();
+                let (outbox, subject) =
+                    (memory.outbox(reach), Subject { place, status: issuer.status });
+                Telling { outbox, subject, makes_notices: config.notify.is_some() }
+            });
+            let telling =
+                telling.filter(|it| it.makes_notices || it.outbox.borrow().ledger.has_editions());
+            if let Some((telling, notify)) = telling.as_ref().zip(config.notify.clone()) {
+                let (outbox, subject) = (telling.outbox.clone(), telling.subject.clone());
+                let (reach, client) = (reach.clone(), client.clone());
+                notifiers.push(Notifier { reach, subject, notify, client, outbox });
+            }
+            tasks.push(Task::open(reach.clone(), &config.title, feed.as_ref(), memory, telling));
+        }
         let (title, borrowed) = (config.title, Borrowed::default());
         let basin = Basin { title, feed, reaches, unopened, borrowed, areas, alerts_revision };
         Self { tasks, notifiers, basin: basin.into() }

@@ -6,6 +6,6 @@
 
 **Cause.** Only `Teller::new` loads an edition, and there is no teller without `[notify]`. So the ledger's last edition judges all the time since.
 
-**Fix.** None yet. To try: save editions whenever there are alerts. Or close the ledger's last edition when the feed's `since_ms` shows settings that it never had.
+**Fix.** A relay whose ledger has editions adds each new one, with or without `[notify]`. Settings without `[alerts]` still make none, since they have no sender or status to judge by.
 
-**Test.** `test_known_issue_a_stage_that_is_mended_without_notify_warns_no_more`, expected to fail.
+**Test.** `test_a_stage_that_is_mended_without_notify_warns_no_more`.

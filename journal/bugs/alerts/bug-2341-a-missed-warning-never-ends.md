@@ -7,6 +7,6 @@ It takes no edit if the datum changes within that wait: the missed `Major` is po
 
 **Cause.** `note_alerts` posts the warning that stands at the end of a past stretch (`is_former_warning`), and leaves the all clear to the feed. The feed never gave that warning.
 
-**Fix.** None yet. To try: walk on by the former settings until their last warning ends or a later notice replaces it.
+**Fix.** The ledger keeps each warning that the agency has had and the feed never gave (`notices/former.rs`). Unless a later message replaces it, the agency gets an all clear that names it, once the river is below its stage and every present one for `all_clear_after_s`. Handing the warning to the feed would have needed no new state, but would publish what only former settings make of the river.
 
-**Test.** `test_known_issue_a_missed_warning_ends_though_its_stage_is_raised`, `test_known_issue_a_missed_warning_ends_though_the_datum_changes_in_its_wait` and `test_known_issue_a_missed_warning_ends_though_the_wait_is_shortened`, expected to fail.
+**Test.** `test_a_missed_warning_ends_though_its_stage_is_raised`, `test_a_missed_warning_ends_though_the_datum_changes_in_its_wait` and `test_a_missed_warning_ends_though_the_wait_is_shortened`.

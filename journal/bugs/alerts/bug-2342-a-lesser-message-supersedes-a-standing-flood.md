@@ -6,6 +6,6 @@
 
 **Cause.** `note_alerts` sets `superseded` if any later message or change exists, whatever its status, and though the river has not left the former stage.
 
-**Fix.** None yet. To try: let a former warning be superseded only by a real message that is as severe, or by a fall below its own stage.
+**Fix.** While the river is at such a warning's stage, only a message as severe supersedes it, and a test never supersedes a real one. That is the feed's rule (N42).
 
-**Test.** `test_known_issue_a_lesser_message_supersedes_no_flood`, expected to fail.
+**Test.** `test_a_lesser_message_supersedes_no_flood`.

@@ -6,6 +6,6 @@
 
 **Cause.** After 4 s the watcher judges the newest reading that it holds as the opening. `note_a_gap` cancels an opening only for epochs before a later reading.
 
-**Fix.** None yet. To try: open with a reading only if the relay holds every outcome from it to the edition's time.
+**Fix.** New settings do not open with a reading while the relay lacks an overdue epoch between that reading and their loading.
 
-**Test.** `test_known_issue_nor_do_they_while_the_witnesses_are_away`, expected to fail.
+**Test.** `test_nor_do_they_while_the_witnesses_are_away`.

@@ -6,6 +6,6 @@
 
 **Cause.** `Turn::on` carries a stage to another datum only if the settings still state it as it was told. Otherwise it counts as never told.
 
-**Fix.** None yet. To try: keep such a stage as told, and end it when the river is below the stage of that name on the new datum.
+**Fix.** A told stage that has been raised since goes over to the new datum too, as far below the stage of its name as it was on the old one.
 
-**Test.** `test_known_issue_a_raised_stage_ends_on_a_new_datum`, expected to fail.
+**Test.** `test_a_raised_stage_ends_on_a_new_datum`.

@@ -15,6 +15,7 @@ use super::peers::Heard;
 use crate::evidence::Evidence;
 use crate::notices::Teller;
 use crate::notices::editions::Edition;
+use crate::notices::former::Present;
 use crate::notices::notice::Subject;
 use crate::notices::teller::Ledger;
 use crate::stale_after_ms;
@@ -159,7 +160,12 @@ impl Watcher {
             teller.heard_ms = latest.map(|it| it.time_ms);
             let past = self.past.iter().map(Change::borrowed);
             let changes = Vec::from_iter(past.chain(self.common.iter().flat_map(Common::changes)));
-            teller.note_alerts(&self.given, &changes, clock_ms);
+            let (settings, given) = (&self.settings, &self.given);
+            let epochs = settings.place.stage_epochs(&self.archive);
+            let latest = given.course.latest.filter(|it| epochs.contains(&it.epoch));
+            let present =
+                Present { settings, given, latest, datum_from: epochs.start, now_ms: clock_ms };
+            teller.note_alerts(&changes, present);
         }
     }
 
@@ -266,7 +272,16 @@ impl Watcher {
             Common::from_before(settings, archive, epochs.start..=from, since_ms)
         });
         common.read_up_to(settings, archive, latest, teller.as_mut());
-        teller.iter_mut().for_each(Teller::judge_the_opening);
+        // The river may have fallen in epochs that the relay has yet to fetch.
+        if let Some(teller) = teller {
+            let overdue =
+                first_epoch_from(archive, teller.editions().since_ms().saturating_sub(stale_ms));
+            if overdue <= latest.epoch + 1
+                || archive.newest_gap(latest.epoch + 1..=overdue - 1).is_none()
+            {
+                teller.judge_the_opening();
+            }
+        }
         // While readings come they date the renewals, so that the relays' clocks need not agree.
         let is_silent = uptime_ms > self.news_ms + stale_ms && !has_closed;
         if !is_silent {

@@ -5,6 +5,7 @@
 //! notices in order. Neither the receiver nor the disk can hold up the feed or one another.
 
 pub mod editions;
+pub mod former;
 pub mod notice;
 pub mod outbox;
 pub mod queue;
@@ -27,7 +28,7 @@ use self::notice::{Notice, Subject};
 pub use self::outbox::Outbox;
 use self::queue::{Reply, Rounds};
 pub use self::teller::Teller;
-use crate::{AlertMemory, Reach};
+use crate::Reach;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 pub const POST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -89,17 +90,12 @@ pub struct Notifier {
     pub subject: Subject,
     pub notify: Notify,
     pub client: Client,
-    pub memory: AlertMemory,
     pub outbox: watch::Sender<Outbox>,
 }
 
 impl Notifier {
     pub async fn run(self) {
-        tokio::join!(
-            self.watch_for_silence(),
-            self.keep_posting(),
-            self.memory.keep_saving_notices(&self.reach, &self.outbox)
-        );
+        tokio::join!(self.watch_for_silence(), self.keep_posting());
     }
 
     /// It reads no disk, so it goes on while one stalls.

@@ -50,6 +50,10 @@ pub struct Subject {
 }
 
 impl Subject {
+    pub fn id(&self, name: &str) -> String {
+        format!("basin-{}-{name}", self.place.reach)
+    }
+
     pub fn notice(
         &self,
         kind: Kind,
@@ -60,7 +64,7 @@ impl Subject {
     ) -> Notice {
         let (Self { place, status }, reach) = (self, self.place.reach);
         Notice {
-            id: format!("basin-{reach}-{name}"),
+            id: self.id(name),
             kind,
             status: *status,
             reach: reach.to_string(),

@@ -36,7 +36,7 @@ impl Outbox {
         if self.waiting.iter().any(|it| it.id == notice.id) {
             return;
         }
-        for earlier in &mut self.waiting {
+        for earlier in self.waiting.iter_mut().filter(|it| !self.ledger.still_stands(it)) {
             earlier.superseded |= !notice.superseded && notice.kind.supersedes(earlier.kind);
         }
         self.waiting.push(notice);
@@ -59,10 +59,10 @@ impl Outbox {
         self.heard_ms = self.heard_ms.max(teller.heard_ms);
         let news = teller.take_news();
         let has_changed = !news.is_empty() || self.ledger != *teller.ledger();
-        news.into_iter().for_each(|it| self.push(it));
         if has_changed {
             self.ledger.clone_from(teller.ledger());
         }
+        news.into_iter().for_each(|it| self.push(it));
         has_changed
     }
 

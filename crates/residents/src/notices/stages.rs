@@ -33,15 +33,24 @@ struct Turn {
 }
 
 impl Turn {
-    /// One of its stages, on the place's datum. Stages go over to another datum by their names, unless the
-    /// settings have changed them since.
-    fn on<'a>(&self, place: &'a Place, stage: &'a Option<Stage>) -> Option<&'a Stage> {
+    /// One of its stages, on the place's datum. Stages go over to another datum by their names. One that
+    /// has been raised since stays as far below its namesake, and one that differs otherwise counts as never told.
+    fn on(&self, place: &Place, stage: &Option<Stage>) -> Option<Stage> {
         let (stage, datum) = (stage.as_ref()?, self.datum.as_ref());
         if Datum::are_same(datum, place.datum.as_ref()) {
-            return Some(stage);
+            return Some(stage.clone());
         }
         let stated = place.other_datums.iter().find(|it| Datum::are_same(it.datum.as_ref(), datum));
-        named(place, stage).filter(|_| stated.is_none_or(|it| it.stages.contains(stage)))
+        let namesake = named(place, stage)?;
+        let Some(stated) = stated.filter(|it| !it.stages.contains(stage)) else {
+            return Some(namesake.clone());
+        };
+        let is_raised = |it: &&Stage| it.name == stage.name && it.level_mm > stage.level_mm;
+        let raise_mm = stated.stages.iter().find(is_raised)?.level_mm.abs_diff(stage.level_mm);
+        Some(Stage {
+            level_mm: namesake.level_mm.saturating_sub_unsigned(raise_mm),
+            ..stage.clone()
+        })
     }
 }
 
@@ -81,6 +90,8 @@ impl Turns {
         // What a test has said is news again when the notices become real, and is no ground for a real one.
         let told = before.as_ref().filter(|it| it.status == *status);
         let said = told.and_then(|it| it.on(place, &it.said));
+        let said_then = same.as_ref().and_then(|it| it.on(place, &it.said));
+        let (held, said) = (held.as_ref(), said.as_ref());
         let (proved, mut stage) =
             (next_stage(place, None, reading), next_stage(place, held, reading));
         // The river has not fallen below a stage that has been set higher, perhaps by a typing error.
@@ -89,7 +100,7 @@ impl Turns {
         // It is news if it differs from what was said, or from what later evidence has shown to be so.
         let mut known = if said == stage { told.and(held) } else { said };
         if let Some(turn) = &same {
-            let said = turn.on(place, &turn.said);
+            let said = said_then.as_ref();
             if turn.is_capped && height(stage) > height(said) {
                 stage = higher(proved, said);
             }

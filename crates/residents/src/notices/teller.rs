@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::editions::{Edition, Editions};
+use super::former::{FormerWarnings, Present};
 use super::notice::{Kind, Notice, Subject};
 use super::stages::Turns;
 use crate::alerts::{Alert, Change, EXPIRE_MS, Given, RENEW_MS};
@@ -26,6 +27,9 @@ pub struct Ledger {
     seen: Vec<String>,
     /// The time of each alert's reading, and what it said.
     told: BTreeSet<(u64, Said)>,
+    former: FormerWarnings,
+    /// The ids of those among them that still stand.
+    standing: Vec<String>,
     duty: Turns,
     /// The readings before this time are done with. After an absence, the course is derived from here.
     judged_ms: Option<u64>,
@@ -145,7 +149,7 @@ impl Teller {
     /// Lets `show` give it readings that it judges by other settings, which came into force at `since_ms`.
     pub fn by_former(&mut self, subject: Subject, since_ms: u64, show: impl FnOnce(&mut Self)) {
         let own = (std::mem::replace(&mut self.subject, subject), self.since_ms);
-        self.since_ms = since_ms;
+        (self.since_ms, self.opening) = (since_ms, None);
         show(self);
         self.judge_the_opening();
         (self.subject, self.since_ms) = own;
@@ -181,7 +185,8 @@ impl Teller {
 
     /// Takes the feed's messages, and the common ones that change the stage. The feed has no room for a crest whose
     /// evidence comes after a later message, but the agency must hear of it.
-    pub fn note_alerts(&mut self, given: &Given, changes: &[Change], now_ms: u64) {
+    pub fn note_alerts(&mut self, changes: &[Change], present: Present) {
+        let Present { given, now_ms, .. } = present;
         let (ledger, subject) = (&mut self.ledger, &self.subject);
         // What had expired before the agency was first told of anything is no news.
         let judged_ms = ledger.judged_ms.unwrap_or(u64::MAX);
@@ -213,12 +218,33 @@ impl Teller {
             if !is_told && (next.is_some() || stage == standing || is_former_warning) {
                 self.news.push(Notice { superseded, ..subject.notice_of(&change.alert) });
                 ledger.told.insert((from_ms, stage));
+                if is_former_warning && next.is_none_or(|it| it.until_ms != change.until_ms) {
+                    ledger.former.add(change);
+                }
             }
         }
+        let told = changes.iter().map(|it| &*it.alert).filter(|it| ledger.told.contains(&key(it)));
+        told.chain(&given.alerts).for_each(|it| ledger.former.note(it, present));
+        if let Some(all_clear) = ledger.former.all_clear(present) {
+            self.news.push(subject.notice_of(&all_clear));
+            ledger.told.insert(key(&all_clear));
+        }
+        let ids = ledger.former.standing(present).map(|it| subject.id(&it.heading().name));
+        ledger.standing = ids.collect();
+        self.news.iter_mut().for_each(|it| it.superseded &= !ledger.still_stands(it));
     }
 }
 
 impl Ledger {
+    pub fn has_editions(&self) -> bool {
+        !self.editions.is_empty()
+    }
+
+    /// Whether it is a warning by former settings that no later message has replaced.
+    pub fn still_stands(&self, notice: &Notice) -> bool {
+        self.standing.contains(&notice.id)
+    }
+
     /// That release looked back for 90 minutes at most, so its `judged_ms` may be far behind what it has told.
     fn take_over_format_10(&mut self, subject: &Subject, now_ms: u64) {
         let Some(time_ms) = self.judged_ms else { return };
