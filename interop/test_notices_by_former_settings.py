@@ -176,8 +176,7 @@ def test_a_missed_flood_is_told_after_a_start_without_witnesses(valley, agency, 
     start_with_a_clock(valley, agency, Clock(tmp_path))
 
 
-@pytest.mark.xfail(strict=True, raises=UntoldError, reason="the edit is dated before the absence")
-def test_known_issue_a_missed_flood_is_told_after_a_slow_clock(valley, agency, tmp_path):
+def test_a_missed_flood_is_told_after_a_slow_clock(valley, agency, tmp_path):
     start_with_a_clock(valley, agency, Clock(tmp_path, -3600))
 
 

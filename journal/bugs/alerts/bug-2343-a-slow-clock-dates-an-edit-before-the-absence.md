@@ -6,6 +6,6 @@
 
 **Cause.** `Watcher::tell` dates the edition by the clock, or just after the newest epoch that the relay holds. `redate_to` mends only a date that is ahead.
 
-**Fix.** None yet. To try: keep the date provisional, by the uptime, until the relay knows the time.
+**Fix.** The date of a new edition is provisional until the witnesses have told the time. The relay then counts back by its uptime, and walks the past again if the date was too early. A relay that is restarted or reloaded before that keeps the early date.
 
-**Test.** `test_known_issue_a_missed_flood_is_told_after_a_slow_clock`, expected to fail.
+**Test.** `test_a_missed_flood_is_told_after_a_slow_clock`.

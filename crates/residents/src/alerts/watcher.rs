@@ -87,6 +87,13 @@ impl Watcher {
         self.teller = Some(Teller::new(subject, edition, ledger, &self.given, now_ms));
     }
 
+    /// Takes the time of its start by the witnesses' word, since a slow clock dates an edit before the absence.
+    pub fn confirm_the_start(&mut self, start_ms: u64) {
+        if self.teller.as_mut().is_some_and(|it| it.confirm_the_date(start_ms)) {
+            self.common = None;
+        }
+    }
+
     /// The first epoch that the present settings judge for the agency, on the present datum.
     fn end_of_the_past(&self) -> Epoch {
         let Some(teller) = &self.teller else { return 0 };

@@ -71,6 +71,10 @@ impl Editions {
         self.0.last().map_or(0, |it| it.0)
     }
 
+    pub fn postdate_the_last(&mut self, time_ms: u64) {
+        self.0.last_mut().into_iter().for_each(|it| it.0 = it.0.max(time_ms));
+    }
+
     pub fn redate_to(&mut self, latest_ms: u64) {
         self.0.iter_mut().for_each(|it| it.0 = it.0.min(latest_ms));
     }

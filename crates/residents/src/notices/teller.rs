@@ -55,6 +55,8 @@ pub struct Teller {
     ledger: Ledger,
     /// The subject's settings came into force at this time.
     since_ms: u64,
+    /// That time is by this start's clock, which the witnesses have yet to bear out.
+    is_provisional: bool,
     /// The last reading before that, if it has just been shown one.
     opening: Option<Evidence>,
     news: Vec<Notice>,
@@ -76,9 +78,20 @@ impl Teller {
             ledger.take_over_format_10(&subject, now_ms);
             ledger.unknown_until_ms = given.since_ms();
         }
+        let before_ms = ledger.editions.since_ms();
         ledger.editions.load(edition, now_ms);
         let (since_ms, news) = (ledger.editions.since_ms(), Vec::new());
-        Self { subject, ledger, since_ms, opening: None, news, heard_ms: None, looked: None }
+        let (is_provisional, opening) = (since_ms != before_ms, None);
+        Self {
+            subject,
+            ledger,
+            since_ms,
+            is_provisional,
+            opening,
+            news,
+            heard_ms: None,
+            looked: None,
+        }
     }
 
     pub fn editions(&self) -> &Editions {
@@ -94,6 +107,16 @@ impl Teller {
             self.since_ms = now_ms;
         }
         is_ahead
+    }
+
+    /// Takes the true time of its start. Returns whether a slow clock had dated new settings before it.
+    pub fn confirm_the_date(&mut self, start_ms: u64) -> bool {
+        let is_behind = std::mem::take(&mut self.is_provisional) && self.since_ms < start_ms;
+        if is_behind {
+            self.ledger.editions.postdate_the_last(start_ms);
+            self.since_ms = start_ms;
+        }
+        is_behind
     }
 
     pub fn ledger(&self) -> &Ledger {

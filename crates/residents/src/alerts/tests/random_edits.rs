@@ -155,7 +155,12 @@ impl Record {
 
     /// The river was at the notice's stage, by the settings of that time or those that began with that level.
     fn is_true(&self, notice: &Notice) -> bool {
-        let (minute, Some(name)) = (minute_of(notice), &notice.stage) else { return true };
+        let minute = minute_of(notice);
+        let Some(name) = &notice.stage else {
+            let reached =
+                self.in_force(minute).reached(Kind::Alert, self.river_mm[minute as usize]);
+            return notice.kind == Kind::Stage || reached.is_none();
+        };
         let level_mm = self.river_mm[minute as usize] + HYSTERESIS_MM;
         [self.in_force(minute), self.in_force(minute + 1)].iter().any(|edit| {
             let mut marks = edit.marks.iter().filter(|it| it.level_mm <= level_mm);
