@@ -20,10 +20,6 @@ REACH = "/v1/reaches/r01"
 SHUNNED_S = 10
 
 
-class FalseUnknownError(Exception):
-    """The other relay has the epoch."""
-
-
 @pytest.fixture
 def basin(tmp_path: Path) -> Iterator[SmallBasin]:
     with small_basin(tmp_path, witnesses=5, relays=2, period_ms=1000, delta_ms=60) as basin:
@@ -90,8 +86,7 @@ def test_latest_does_not_go_back(basin, cache) -> None:
     waking.join()
 
 
-@pytest.mark.xfail(strict=True, raises=FalseUnknownError, reason="its cursors know of no cache")
-def test_known_issue_nor_does_the_stream_of_all_reaches_say_unknown(basin, cache) -> None:
+def test_nor_does_the_stream_of_all_reaches_say_unknown(basin, cache) -> None:
     stream = outcomes(cache, "/v1/stream")
     next(stream)
     # Three times, since the relay may happen to read its news first.
@@ -99,8 +94,7 @@ def test_known_issue_nor_does_the_stream_of_all_reaches_say_unknown(basin, cache
         tell_the_first_relay(basin, signal.SIGSTOP)
         time.sleep(4)
         tell_the_first_relay(basin, signal.SIGCONT)
-        if unknown := [it for _ in range(7) if (it := next(stream))["status"] == "unknown"]:
-            raise FalseUnknownError(unknown)
+        assert "unknown" not in [next(stream)["status"] for _ in range(7)]
 
 
 def open_a_stream_in_an_outage(basin: SmallBasin, cache: str, paused: list[str]) -> None:
@@ -123,6 +117,5 @@ def test_a_stream_opens_in_an_outage(basin, cache) -> None:
     open_a_stream_in_an_outage(basin, cache, [])
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the cache waits a minute for it")
-def test_known_issue_a_stream_opens_in_an_outage_beside_a_hung_relay(basin, cache) -> None:
+def test_a_stream_opens_in_an_outage_beside_a_hung_relay(basin, cache) -> None:
     open_a_stream_in_an_outage(basin, cache, ["relay2"])

@@ -59,7 +59,32 @@ const MAX_PAUSE_MS: usize = 100;
 /// Reports that come within so long share one write, unless an outcome comes first.
 const GATHER_REPORTS: Duration = Duration::from_millis(10);
 /// Ends the stream of every subscriber to all reaches.
-const END: Bytes = Bytes::new();
+const END: Events = Events { text: Bytes::new(), doubt: None };
+
+/// What goes out in one write.
+#[derive(Clone, PartialEq)]
+pub struct Events {
+    text: Bytes,
+    doubt: Option<Doubt>,
+}
+
+/// Why another relay may well have an epoch that this one calls `unknown`.
+#[derive(Clone, Copy, PartialEq)]
+enum Doubt {
+    Paused,
+    CutOff,
+}
+
+impl Events {
+    /// `None` if the subscriber is a cache with this demand, and had better ask its other relay.
+    fn unless_in_doubt(self, demand: Option<&HeaderValue>) -> Option<Bytes> {
+        match (self.doubt, demand) {
+            (Some(Doubt::Paused), Some(_)) => None,
+            (Some(Doubt::CutOff), Some(demand)) if demand == FIRST_TRY => None,
+            _ => Some(self.text),
+        }
+    }
+}
 
 #[derive(Deserialize)]
 pub struct Options {
@@ -105,13 +130,21 @@ pub async fn of_reach(
             cursor.next = last + 1;
         }
     }
-    cursor.demand = headers.get(ONLY_IF_CURRENT).cloned();
+    let demand = headers.get(ONLY_IF_CURRENT).cloned();
+    cursor.feeds_a_cache = demand.is_some();
     let has_gaps = may_trail(&headers, &cursor.archive, cursor.first_awaited())
-        || cursor.is_a_first_try() && cursor.would_say_unknown();
+        || demand.as_ref().is_some_and(|it| it == FIRST_TRY) && cursor.would_say_unknown();
     // Those that it holds already go in one piece, which counts against the uplink.
     let held = cursor.report_events().concat();
     cursor.ready.extend((!held.is_empty()).then(|| held.into()));
-    Ok(with_gaps_if(has_gaps, respond(cursor.into_stream())))
+    Ok(with_gaps_if(has_gaps, respond(until_in_doubt(cursor.into_stream(), demand))))
+}
+
+fn until_in_doubt(
+    events: impl Stream<Item = Events>,
+    demand: Option<HeaderValue>,
+) -> impl Stream<Item = Bytes> {
+    events.scan((), move |(), it| std::future::ready(it.unless_in_doubt(demand.as_ref())))
 }
 
 /// A browser asks this before it lets a page of another origin send `Last-Event-ID`.
@@ -119,17 +152,18 @@ pub async fn preflight() -> impl IntoResponse {
     [(ACCESS_CONTROL_ALLOW_HEADERS, "*"), (ACCESS_CONTROL_MAX_AGE, "86400")]
 }
 
-pub async fn of_all_reaches(State(api): State<Arc<Api>>) -> Answer {
+pub async fn of_all_reaches(State(api): State<Arc<Api>>, headers: HeaderMap) -> Answer {
     let events = api.all_events.as_ref();
     let events = events.ok_or_else(|| Refusal::not_found("only relays stream all reaches"))?;
     // One that has lagged is cut off, because carrying on would skip epochs.
-    let next = async |mut events: broadcast::Receiver<Bytes>| {
+    let next = async |mut events: broadcast::Receiver<Events>| {
         Some((events.recv().await.ok().filter(|it| *it != END)?, events))
     };
-    Ok(respond(stream::unfold(events.subscribe(), next)))
+    let demand = headers.get(ONLY_IF_CURRENT).cloned();
+    Ok(respond(until_in_doubt(stream::unfold(events.subscribe(), next), demand)))
 }
 
-pub fn channel_for(reaches: usize) -> broadcast::Sender<Bytes> {
+pub fn channel_for(reaches: usize) -> broadcast::Sender<Events> {
     /// The channel cannot grow, and reaches may be added while it is in use.
     const LEAST_REACHES: usize = 32;
     broadcast::Sender::new(reaches.max(LEAST_REACHES) * ALL_REACHES_LAG_EPOCHS)
@@ -138,8 +172,8 @@ pub fn channel_for(reaches: usize) -> broadcast::Sender<Bytes> {
 /// Feeds `/v1/stream`, where it is offered.
 pub async fn merge_reaches(api: &Api, archives: &[Archive]) {
     let Some(all_events) = &api.all_events else { return };
-    let until_its_end =
-        |archive| Cursor::new(api, archive).into_stream().chain(stream::iter([END]));
+    let cursor = |archive| Cursor { feeds_a_cache: true, ..Cursor::new(api, archive) };
+    let until_its_end = |archive| cursor(archive).into_stream().chain(stream::iter([END]));
     let for_ever = |archive: &Archive| stream::repeat(archive.clone()).flat_map(until_its_end);
     let merged = stream::select_all(archives.iter().map(|it| for_ever(it).boxed()));
     let mut batches = merged.ready_chunks(archives.len().max(1));
@@ -187,8 +221,10 @@ struct Cursor {
     /// What goes out next. Each live report is a piece of its own, so small that it waits for no turn.
     ready: VecDeque<Bytes>,
     replays: Arc<Queue>,
-    /// That of a cache, which has another relay to ask.
-    demand: Option<HeaderValue>,
+    /// Only a cache has another relay to ask, and so a use for doubts.
+    feeds_a_cache: bool,
+    /// It holds for all that goes out until the next wait.
+    doubt: Option<Doubt>,
 }
 
 /// What a follower has been sent.
@@ -219,7 +255,8 @@ impl Cursor {
             reports,
             ready,
             replays,
-            demand: None,
+            feeds_a_cache: false,
+            doubt: None,
         };
         cursor.next = cursor.first_awaited();
         cursor.overdue = cursor.next;
@@ -229,7 +266,7 @@ impl Cursor {
         cursor
     }
 
-    fn into_stream(self) -> impl Stream<Item = Bytes> + Send {
+    fn into_stream(self) -> impl Stream<Item = Events> + Send {
         stream::unfold(self, async |mut cursor| {
             if cursor.ready.is_empty()
                 && cursor.next.saturating_add(BATCH_EPOCHS) < cursor.first_awaited()
@@ -237,8 +274,8 @@ impl Cursor {
                 cursor = Box::pin(cursor.replay()).await?;
             }
             loop {
-                if let Some(events) = cursor.ready.pop_front() {
-                    return Some((events, cursor));
+                if let Some(text) = cursor.ready.pop_front() {
+                    return Some((Events { text, doubt: cursor.doubt }, cursor));
                 }
                 match cursor.queue_for_proofs() {
                     Some(queue) => cursor = Box::pin(cursor.gather_aside(queue)).await?,
@@ -248,9 +285,7 @@ impl Cursor {
                     let wait = cursor.wait(cursor.archive.keyed().is_some());
                     let wake_at = Instant::now() + wait;
                     tokio::time::timeout_at(wake_at, cursor.news()).await.ok();
-                    if cursor.must_give_way(wake_at.elapsed() > PAUSED_AFTER) {
-                        return None;
-                    }
+                    cursor.doubt = cursor.find_doubt(wake_at.elapsed() > PAUSED_AFTER);
                 } else {
                     // A busy stream must leave room for other clients.
                     tokio::task::coop::consume_budget().await;
@@ -260,13 +295,14 @@ impl Cursor {
     }
 
     /// Whether a cache's stream would now say `unknown` only because this relay was paused, or is cut off.
-    fn must_give_way(&self, was_paused: bool) -> bool {
-        let is_cut_off = || self.is_a_first_try() && self.archive.status().is_cut_off;
-        self.demand.is_some() && (was_paused || is_cut_off()) && self.would_say_unknown()
-    }
-
-    fn is_a_first_try(&self) -> bool {
-        self.demand.as_ref().is_some_and(|it| it == FIRST_TRY)
+    fn find_doubt(&self, was_paused: bool) -> Option<Doubt> {
+        if !(self.feeds_a_cache && self.would_say_unknown()) {
+            None
+        } else if was_paused {
+            Some(Doubt::Paused)
+        } else {
+            self.archive.status().is_cut_off.then_some(Doubt::CutOff)
+        }
     }
 
     fn would_say_unknown(&self) -> bool {
