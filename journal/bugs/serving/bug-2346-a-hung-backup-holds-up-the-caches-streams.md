@@ -6,6 +6,11 @@
 
 **Cause.** The first relay now refuses the first try with 403. nginx goes on to the hung backup within `@stream`, whose `proxy_read_timeout` is a minute. The short probe has asked only the first relay.
 
-**Fix.** None yet. To try: probe the other relay, with the short timeout, before a stream is tried there.
+**Fix.** The first try of a stream no longer goes on to the other relay after a 403. The cache first sends the short probe to both relays, which gets a hung one shunned after 3 s, and then tries the stream as before.
+That also covers the older case, in which the first relay refuses because it knows that it is behind.
 
-**Test.** `test_known_issue_a_stream_opens_in_an_outage_beside_a_hung_relay`, expected to fail.
+**Cost.** A stream that the first relay refuses takes three more requests. Beside a hung relay it can wait 3 s: those that come before nginx has shunned the relay do, and then one in ten seconds.
+
+**Not chosen.** Probing both relays before every stream would add that wait while all is well at the first. Undoing the refusal would bring bug 2064 back for each stream that resumes at a relay that has just woken.
+
+**Test.** `test_a_stream_opens_in_an_outage_beside_a_hung_relay` timed out before the fix.

@@ -6,6 +6,8 @@
 
 **Cause.** `merge_reaches` makes its cursors without a `demand`, so `must_give_way` is never true for them.
 
-**Fix.** None yet. To try: mark such events in the channel, and end the subscriptions of caches there.
+**Fix.** A cursor no longer ends its own stream. It marks its events with the reason to doubt an `unknown` in them, and both kinds of stream end there if the subscriber is a cache. The mark travels with the events, so nobody can subscribe between the two.
 
-**Test.** `test_known_issue_nor_does_the_stream_of_all_reaches_say_unknown`, expected to fail.
+**Cost.** `/v1/stream` does not resume, so its client fills the gap from `epochs`, as after any other end.
+
+**Test.** `test_nor_does_the_stream_of_all_reaches_say_unknown` failed before the fix.
