@@ -133,7 +133,16 @@ pub async fn fetch(
     let answer: Vec<ReportsJson> = reach.services.client.get_json(source, &path).await?;
     let is_history = epochs.end() - epochs.start() > LIVE_EPOCHS;
     let (turns, own) = (is_history.then_some(&*reach.services.history_checks), reach.clone());
-    let take = move || own.door.take_answer(&own.known_rosters(), epochs, &answer);
+    let take = move || {
+        let is_empty = |epoch: &Epoch| own.archive.reports(*epoch).is_empty();
+        let lacked = Vec::from_iter(epochs.clone().filter(is_empty));
+        let taken = own.door.take_answer(&own.known_rosters(), epochs, &answer);
+        // A peer may have asked for these epochs in vain.
+        if !lacked.iter().all(is_empty) {
+            own.archive.report_files().inspect(|it| it.note_a_refill());
+        }
+        taken
+    };
     reach.disk.in_turn(turns, reach.disk.aside(take)).await?
 }
 

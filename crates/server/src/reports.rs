@@ -218,7 +218,8 @@ pub async fn notices(State(api): State<Arc<Api>>) -> Answer {
     };
     let reaches = api.archives.values().filter_map(of_reach).collect();
     let files = api.archives.values().filter_map(Archive::report_files);
-    let reports_edition = files.fold(0, |all, it| all ^ it.edition() as u32);
+    let reports_edition =
+        files.fold(0, |all: u32, it| all.wrapping_add(it.edition_for_askers() as u32));
     Ok(Cache::Never.on(Json(NoticesJson { since_ms: api.since_ms, reports_edition, reaches })))
 }
 

@@ -6,6 +6,10 @@
 
 **Cause.** By reading: `fill` asks the peer for each old epoch once, before the peer has copied it. A relay's edition changes only with a start or another disk.
 
-**Fix.** None yet. To try: let a relay name a new edition when it has filled a gap in old reports, or refuse such an epoch with 503 until it has asked its own sources.
+**Fix.** A relay counts each answer that brings reports for an epoch of which it had none, and that count is part of `reports_edition` in `/v1/notices`. Its peers then begin again, with the pauses of bug 2067.
 
-**Test.** None yet. It needs a firewall between one relay and the witnesses.
+**Not chosen.** A new edition of the files would void what the relay has copied from the witnesses. Counting every report that is fetched would have peers look through their files after each wide bracket.
+
+**Left.** An epoch that only gains further reports, or gains them from the witnesses' logs of late reports, is not counted. The peer gets those when it reaches a witness again.
+
+**Test.** `a_peer_is_asked_again_once_it_has_a_disk_with_more_reports` also demands that the relay which has filled the gap names another edition. The whole scene needs a firewall between one relay and the witnesses.

@@ -83,6 +83,8 @@ pub struct ReportFiles {
     /// Held for each change. It guards the file that [`ReportFiles::write_for_good`] has left open.
     writing: Mutex<Option<(u64, File)>>,
     edition: AtomicU64,
+    /// How often a relay has filled epochs that had no report.
+    refills: AtomicU64,
 }
 
 impl ReportFiles {
@@ -99,6 +101,7 @@ impl ReportFiles {
             vouchers: Vouchers::new(dir),
             writing: Mutex::default(),
             edition: OsRng.next_u64().into(),
+            refills: AtomicU64::default(),
             dir: dir.into(),
             seats,
         };
@@ -159,6 +162,16 @@ impl ReportFiles {
     /// since a start or another witness may bring reports that the relay has never seen.
     pub fn edition(&self) -> u64 {
         self.edition.load(SeqCst)
+    }
+
+    /// Changes whenever whoever has asked for these reports should ask again.
+    pub fn edition_for_askers(&self) -> u64 {
+        self.edition().wrapping_add(self.refills.load(SeqCst))
+    }
+
+    /// Unlike a new edition, it leaves standing what the relay has copied from the witnesses.
+    pub fn note_a_refill(&self) {
+        self.refills.fetch_add(1, SeqCst);
     }
 
     pub(super) fn begin_an_edition(&self) {

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use basin_api::ReportedEvents;
-use basin_api::wire::{OutcomeJson, ReportEventJson, ReportJson, ReportsJson};
+use basin_api::wire::{NoticesJson, OutcomeJson, ReportEventJson, ReportJson, ReportsJson};
 use basin_protocol::roster::Change;
 use basin_reading::{Epoch, Member, Outcome, Report, Schedule, SignedReport};
 use basin_relay::ReportRetention;
@@ -131,12 +131,18 @@ async fn a_peer_is_asked_again_once_it_has_a_disk_with_more_reports() {
     // It asks for the oldest first.
     until_holding(&relay, last, 27).await;
     assert!(relay.archive.reports(lost).is_empty());
+    let named = async || {
+        let notices = client().get_json::<NoticesJson>(&relay.http, "/v1/notices").await;
+        notices.unwrap().reports_edition
+    };
+    let before = named().await;
 
     let files = peer.archive.report_files().unwrap();
     std::fs::remove_dir_all(&peer_disk).unwrap();
     std::fs::rename(&newer_disk, &peer_disk).unwrap();
     files.list_again().unwrap();
     until_holding(&relay, lost, 27).await;
+    eventually("its own peers are told to ask again", async || named().await != before).await;
 }
 
 #[tokio::test]
