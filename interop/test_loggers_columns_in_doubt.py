@@ -1,8 +1,7 @@
-"""Doubts about a logger's columns that the next row settles the wrong way."""
+"""Doubts about a logger's columns that the next row alone would settle the wrong way."""
 
 import pytest
 
-from test_gauge_mishaps import FalseLevelError, NoReportError
 from test_loggers_of_mixed_rows import demand, sample_of  # noqa: F401
 from test_loggers_overlooked_headers import demand_no_other_level
 from test_sensor import station_file  # noqa: F401
@@ -28,10 +27,9 @@ def test_a_header_that_moves_the_level_gives_no_other(sample_of, header):  # noq
     demand_no_other_level(sample_of(moved(header, "battery_mv", 3600, "1150")))
 
 
-@pytest.mark.xfail(strict=True, raises=FalseLevelError, reason="the row outweighs the header")
 @pytest.mark.parametrize("header", NEW_HEADERS)
 @pytest.mark.parametrize("row", [("battery_mv", 3600, ""), ("air_hpa", 1013, "1150")], ids=str)
-def test_known_issue_a_header_that_moves_the_level(sample_of, header, row):  # noqa: F811
+def test_no_row_outweighs_such_a_header(sample_of, header, row):  # noqa: F811
     demand_no_other_level(sample_of(moved(header, *row)))
 
 
@@ -46,7 +44,6 @@ def test_the_rows_count_without_the_bad_one(sample_of, name):  # noqa: F811
     demand(sample_of(with_a_fault(name, has_the_bad_row=False)), 1150)
 
 
-@pytest.mark.xfail(strict=True, raises=NoReportError, reason="it passes for a header")
 @pytest.mark.parametrize("name", FAULTS)
-def test_known_issue_a_bad_row_with_two_words_costs_no_other(sample_of, name):  # noqa: F811
+def test_a_bad_row_with_two_words_costs_no_other(sample_of, name):  # noqa: F811
     demand(sample_of(with_a_fault(name, has_the_bad_row=True)), 1150)

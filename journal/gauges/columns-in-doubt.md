@@ -29,6 +29,8 @@ The seeded files found these in the first draft:
 - A remark that names both columns was taken for a header. A header must now not lose the Unix time that the one above finds.
 - A level that a power cut had shortened served as the last level, so the next sound row looked like a leap.
 
+An independent test then showed that one row must not outweigh a line that names the level's new place (bug 2360), and that a dated bad row or a torn copy is no header (bug 2361).
+
 ## What is left
 
 - A header with other names whose new column holds nearly the last level, while no other column holds the level more nearly, is believed. So is one with neither name above a file's first level, where loggers write lines of units and of methods. Such files are byte for byte those of a sound logger with a remark.

@@ -12,6 +12,8 @@ A torn copy of the header does the same. Before those fixes, each cost one row, 
 
 **Cause.** `Doubt::take` in `sensor/logger/doubt.rs` takes any bad row with two words for a possible header, though it has a Unix time in the time's place and just the header's width. One row then voids the rest for good. A column with the station's name or an ISO time is such a word too.
 
-**Fix.** Open. A dated row of the usual width without a column's name, and a line that is made of the header's starts, need raise no doubt. A level outside `valid` should settle none.
+**Fix.** A bad row with a time and neither name casts doubt only on a row that fits in the cells after that time, since a header could begin only there. A torn copy of the header casts none once it shows the start of `level_mm` in its place.
 
-**Test.** `test_known_issue_a_bad_row_with_two_words_costs_no_other`.
+A shorter tear, such as `seconds,`, still does: it may be all that is left of a new header. `valid` is still not consulted, so a fault code beside a remark as wide as a row can void the rows.
+
+**Test.** `a_bad_row_or_a_torn_copy_costs_no_later_row_however_the_river_moves` and `test_a_bad_row_with_two_words_costs_no_other`.

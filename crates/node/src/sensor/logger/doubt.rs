@@ -2,12 +2,16 @@
 //!
 //! Its words cannot tell a remark from a header that is torn, marked as a comment or in other terms. So any
 //! line that may be a header leaves the columns in doubt, and the next row with a level settles it: either
-//! that row bears the columns out, or no row counts until the next header.
+//! that row bears the columns out, or no row counts until the next header. No row can outweigh a line that
+//! itself gives the level's place to another column, since that column may well be near the level.
 
 use anyhow::{Result, ensure};
 
-use super::dwarfs;
-use super::headers::{is_a_header, is_a_number, is_made_of_starts, places, without_torn_copies};
+use super::headers::{
+    is_a_header, is_a_number, is_a_unix_time, is_made_of_starts, is_torn_after_the_levels_start,
+    places, split_after_the_copy, without_torn_copies,
+};
+use super::{NEAR_MM, dwarfs};
 use crate::sensor::trace::COLUMNS;
 use crate::table::{keyword, rough_cells};
 
@@ -26,6 +30,8 @@ pub(super) struct Doubt<'a> {
     line: usize,
     /// Rows of up to so many cells may belong to that line.
     width: usize,
+    /// The same for what follows the time of a bad row. Here a row's empty cells count too.
+    after_the_time: usize,
     /// That line has `level_mm` in another place.
     moves_the_level: bool,
     is_void: bool,
@@ -35,7 +41,7 @@ impl<'a> Doubt<'a> {
     /// What a power cut has left before a header makes that header wider than its rows.
     pub fn below(header: &'a str, line: usize) -> Self {
         let width = rough_cells(header).count() - 1;
-        Self { header, line, width, moves_the_level: false, is_void: false }
+        Self { header, line, width, after_the_time: 0, moves_the_level: false, is_void: false }
     }
 
     /// Takes each line below the header, once it has been tried as a row.
@@ -43,6 +49,10 @@ impl<'a> Doubt<'a> {
         let is_a_word = |it: &&str| it.contains(char::is_alphabetic) && !is_a_number(it);
         let words = rough_cells(written).filter(is_a_word).count();
         if self.is_void && !is_a_header(without_torn_copies(written, self.header)) || words == 0 {
+            return;
+        }
+        if displaces_the_level(without_torn_copies(written, self.header).trim_end(), self.header) {
+            (self.is_void, self.line) = (true, line);
             return;
         }
         // A header may have followed a row that was torn after its level.
@@ -57,8 +67,10 @@ impl<'a> Doubt<'a> {
             *self = Self { width: 0, ..Self::below(header, line) };
             return;
         }
+        let is_a_torn_copy = is_torn_after_the_levels_start(text, header);
         if is_a_header(text) && named == places(header) && !has_a_number {
-            *self = Self { width: cells.len() - 1, ..Self::below(header, line) };
+            let width = if is_a_torn_copy { 0 } else { cells.len() - 1 };
+            *self = Self { width, ..Self::below(header, line) };
             return;
         }
         let in_the_levels_place = level_at.and_then(|at| cells.get(at)).map(|it| keyword(it));
@@ -69,7 +81,13 @@ impl<'a> Doubt<'a> {
         if gives_units && named[1].is_none() && cells.len() <= rough_cells(header).count() {
             return;
         }
-        if has_a_name || words > 1 {
+        if is_a_torn_copy {
+            return;
+        }
+        if let Some(at) = time_at.filter(|_| words > 1 && !has_a_name && is_dated(&cells, header)) {
+            self.after_the_time = self.after_the_time.max(cells.len() - at - 1);
+            self.widen(0, line);
+        } else if has_a_name || words > 1 {
             self.widen(if has_a_name { usize::MAX } else { cells.len() }, line);
         }
         if !has_a_number && !is_made_of_starts(text, &[header]) {
@@ -98,8 +116,9 @@ impl<'a> Doubt<'a> {
             let is_borne_out =
                 || last.map_or(!self.moves_the_level, |it| it.is_continued_by(row, level_mm));
             let width = row.iter().rposition(|it| !it.is_empty()).map_or(0, |at| at + 1);
-            self.is_void = width <= self.width && !is_borne_out();
-            (self.width, self.moves_the_level) = (0, false);
+            let may_belong = width <= self.width || row.len() <= self.after_the_time;
+            self.is_void = may_belong && !is_borne_out();
+            (self.width, self.after_the_time, self.moves_the_level) = (0, 0, false);
         }
         ensure!(
             !self.is_void,
@@ -110,8 +129,47 @@ impl<'a> Doubt<'a> {
     }
 }
 
+/// Whether the line begins as a row does. After the first column, a small number may be a column's name.
+fn is_dated(cells: &[&str], header: &str) -> bool {
+    let is_a_time = |at: usize, cell: &str| is_a_unix_time(cell) || at == 0 && is_a_number(cell);
+    places(header)[0].is_some_and(|at| cells.get(at).is_some_and(|it| is_a_time(at, it)))
+}
+
+/// Whether the line ends in a header that has `level_mm` in a new place and another name in the old, and
+/// that leaves the time where it was. The header in force would read its rows without any error.
+fn displaces_the_level(line: &str, header: &str) -> bool {
+    let [time, level] = COLUMNS;
+    let mentions = keyword(line).matches(level).count();
+    if mentions == 0 || line.ends_with(header) || is_made_of_starts(line, &[header]) {
+        return false;
+    }
+    let [Some(time_at), Some(level_at)] = places(header) else { return false };
+    let has_a_torn_copy = mentions > 1;
+    let line = if has_a_torn_copy { split_after_the_copy(line, header).1 } else { line };
+    let cells = Vec::from_iter(rough_cells(line));
+    let mut names = Vec::from_iter(cells.iter().map(|it| keyword(it)));
+    if is_dated(&cells, header) {
+        // The header begins after the torn row. A row of the usual width may have a column of names.
+        let after_the_numbers = cells.iter().rposition(|it| is_a_number(it)).map_or(0, |at| at + 1);
+        let start = match names.iter().rposition(|it| it.ends_with(time)) {
+            Some(at) => at.checked_sub(time_at).filter(|it| *it > time_at),
+            None => (cells.len() > rough_cells(header).count()).then_some(after_the_numbers),
+        };
+        names.drain(..start.unwrap_or(names.len()));
+    }
+    let is_torn_time = |at: usize| at + 1 == names.len() && time.starts_with(&names[at]);
+    let moves_the_time = (0..names.len()).any(|at| {
+        at != time_at && !names[at].is_empty() && (names[at] == time || is_torn_time(at))
+    });
+    // Numbers after the name are a row that has run into a torn remark.
+    let is_named_here = |at: usize| at != time_at && !names[at..].iter().any(|it| is_a_number(it));
+    !moves_the_time
+        && names.iter().position(|it| it == level).is_some_and(is_named_here)
+        && names.get(level_at).is_some_and(|it| !it.is_empty() && it != level)
+}
+
 impl Last {
-    /// Whether the level has neither leapt nor turned up in another column.
+    /// Whether the level has not leapt, has not turned up in another column, and is not that column's number.
     fn is_continued_by(&self, row: &[String], level_mm: i32) -> bool {
         let step_mm = level_mm.abs_diff(self.level_mm);
         let has_leapt = step_mm > RIPPLE_MM
@@ -123,6 +181,13 @@ impl Last {
             let own_step = before.map_or(f64::INFINITY, distance);
             distance(self.level_mm.into()) < own_step.min(step_mm.into())
         };
-        !has_leapt && !row.iter().enumerate().any(has_the_level)
+        let has_moved_here = |(at, before): (usize, &String)| {
+            let is_near = |cell: &String| {
+                cell.parse().is_ok_and(|it: f64| (it - f64::from(level_mm)).abs() <= NEAR_MM.into())
+            };
+            is_near(before) && !row.get(at).is_some_and(is_near)
+        };
+        let is_another = step_mm > NEAR_MM && self.cells.iter().enumerate().any(has_moved_here);
+        !has_leapt && !is_another && !row.iter().enumerate().any(has_the_level)
     }
 }

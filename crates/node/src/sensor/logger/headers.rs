@@ -40,6 +40,10 @@ pub(super) fn is_a_number(cell: &str) -> bool {
     cell.parse::<f64>().is_ok()
 }
 
+pub(super) fn is_a_unix_time(cell: &str) -> bool {
+    cell.parse().is_ok_and(|it: f64| it >= UNIX_TIMES_FROM.into())
+}
+
 /// Of `seconds` and `level_mm`.
 pub(super) fn places(line: &str) -> [Option<usize>; 2] {
     COLUMNS.map(|name| rough_cells(line).position(|it| keyword(it) == name))
@@ -58,7 +62,7 @@ fn is_new(line: &str, header: &str, below: &str) -> bool {
     let is_dated = |it: Option<i64>| it >= Some(1000 * i64::from(UNIX_TIMES_FROM));
     let loses_the_time =
         is_dated(old_ms) && !is_dated(new_ms) || line.ends_with(header) && new_ms <= old_ms;
-    !(is_a_row || adds_nothing || loses_the_time)
+    !(is_a_row || adds_nothing || loses_the_time || is_torn_after_the_levels_start(line, header))
 }
 
 /// Zeros, with this header's separator.
@@ -96,6 +100,23 @@ pub(super) fn without_torn_copies<'a>(line: &'a str, above: &str) -> &'a str {
     };
     let cuts = (1..line.len().min(LONGEST_TORN_BYTES)).filter_map(|at| line.split_at_checked(at));
     cuts.rev().find(is_a_tear).map_or(line, |(_, rest)| rest)
+}
+
+/// Cuts the line where it begins to differ from the header.
+pub(super) fn split_after_the_copy<'a>(line: &'a str, header: &str) -> (&'a str, &'a str) {
+    let common = line.chars().zip(header.chars()).take_while(|(a, b)| a == b);
+    line.split_at(common.map(|(it, _)| it.len_utf8()).sum())
+}
+
+/// Whether the line is a copy of the header, perhaps with a row run into it, that shows the level in its
+/// place. A shorter start may be that of a new header.
+pub(super) fn is_torn_after_the_levels_start(line: &str, header: &str) -> bool {
+    let [Some(time_at), Some(level_at)] = places(header) else { return false };
+    let (start, rest) = split_after_the_copy(line, header);
+    let rest = Vec::from_iter(rough_cells(rest.trim_start_matches(FILLERS)));
+    let is_a_row = rest.get(time_at).is_some_and(|it| is_a_unix_time(it))
+        && rest.get(level_at).is_some_and(|it| is_a_number(it));
+    rough_cells(start).nth(level_at).is_some_and(|it| !it.is_empty()) && (is_a_row || rest == [""])
 }
 
 /// Whether power cuts may have left this text of these headers.

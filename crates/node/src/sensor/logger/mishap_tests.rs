@@ -135,3 +135,64 @@ fn a_leap_counts_after_lines_that_cannot_have_moved_the_level() {
         assert_eq!(read(&text).unwrap().0.level_mm(i64::MAX), Some(3400), "{text}");
     }
 }
+
+/// Rows of these minutes. `L` stands for the level, which is 1009 in the last.
+fn rows_of(cells: &str, minutes: std::ops::Range<i64>) -> String {
+    let row =
+        |at: i64| format!("{},{cells}\n", START_S + 60 * at).replace('L', &format!("100{at}"));
+    minutes.map(row).collect()
+}
+
+#[test]
+fn no_row_outweighs_a_header_that_moves_the_level() {
+    for seed in 0..200 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let other = pick(rng, &["3600", "1013", "1004", "250"]);
+        let (old, row) = ("seconds,level_mm,other\n", rows_of(&format!("L,{other}"), 5..6));
+        let above = old.to_owned() + &rows_of(&format!("L,{other}"), 0..5);
+        let first = pick(rng, &["", "NaN", "-9999", "1150", "L"]);
+        let below =
+            rows_of(&format!("{other},{first}"), 6..7) + &rows_of(&format!("{other},L"), 7..10);
+        let header = pick(rng, &["time", "# seconds", "seconds", "Time (s)"]).to_owned();
+        for torn in tears(pick(rng, &[old, &row])) {
+            let text = format!("{above}{torn}{header},other,level_mm\n{below}");
+            assert!(matches!(fresh_level_mm(&text), None | Some(1009)), "{text}");
+        }
+    }
+}
+
+#[test]
+fn a_number_that_has_moved_to_the_levels_place_is_no_level() {
+    for first in ["", "NaN", "1900"] {
+        let text = "seconds,level_mm,battery_mv\n".to_owned()
+            + &rows_of("L,3600", 0..5)
+            + "time,battery_mv,stage\n"
+            + &rows_of(&format!("3590,{first}"), 6..10);
+        assert_eq!(fresh_level_mm(&text), None, "{text}");
+    }
+}
+
+#[test]
+fn a_bad_row_or_a_torn_copy_costs_no_later_row_however_the_river_moves() {
+    let header = "seconds,level_mm,status,spare_mm\n";
+    let torn = ("seconds,l".len()..header.len()).map(|at| header[..at].to_owned());
+    let torn = torn.flat_map(|it| ["", "\n", "\0\0"].map(|then| it.clone() + then));
+    let rows =
+        ["ERR,FAULT,1004", "ERR,FAULT,ERR", "ERR,FAULT,", "ERR,Mill"].map(|it| rows_of(it, 5..6));
+    for (bad, seed) in torn.chain(rows).flat_map(|it| [it.clone(), it]).zip(0..) {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        for before in ["200,OK,200", "65535,FAULT,1004", "1003,OK,1007"] {
+            let first = pick(rng, &["0,WARM,1004", "L,OK,1004", "L,,"]);
+            let (above, below) = (rows_of(before, 0..5), rows_of("L,OK,1004", 7..10));
+            let text = format!("{header}{above}{bad}{}{below}", rows_of(first, 6..7));
+            assert_eq!(fresh_level_mm(&text), Some(1009), "{text}");
+        }
+    }
+}
+
+#[test]
+fn a_column_of_names_moves_no_level() {
+    let text =
+        "seconds,level_mm,site,status,name\n".to_owned() + &rows_of("L,Mill,OK,level_mm", 0..10);
+    assert_eq!(fresh_level_mm(&text), Some(1009));
+}
