@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from test_last_records_and_clocks import STATION
 from test_records_and_clocks import CALM_MM, CREST_MM, SENDING_EPOCHS, CrestLost, River
 from test_records_and_clocks import river as river
@@ -43,6 +41,5 @@ def test_two_minutes_keep_their_crests_on_a_right_clock(river: River) -> None:
     demand_the_first_of_two_crests(river, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=CrestLost, reason="both are sorted into one minute")
-def test_known_issue_two_minutes_keep_their_crests_on_a_corrected_clock(river: River) -> None:
+def test_two_minutes_keep_their_crests_on_a_corrected_clock(river: River) -> None:
     demand_the_first_of_two_crests(river, FAST_S)

@@ -6,6 +6,8 @@
 
 **Cause.** `Record::keep` in `station/record.rs` keeps the first and highest level of each minute by the wall clock, and the dates are corrected only once the station is in touch. After a step back it compares the levels of two true minutes. So the overlap is as long as the clock was fast: after an hour's error, an hour of a falling river would go unrecorded.
 
-**Fix.** Open. An entry could compete only with those whose stamps show the same offset between the two clocks. Or a step back could move this boot's stamped entries by that step at once.
+**Fix.** A level competes only with the entries whose stamps show the same offset between the two clocks. If an entry of another offset has its very epoch, the level is held in memory by the boot clock. A minute may so have over two entries, and a boot may take away the stamps that would part them, so each minute is cut to two before it is signed.
 
-**Test.** `test_known_issue_two_minutes_keep_their_crests_on_a_corrected_clock`.
+Moving the entries at the step itself was not built: the station cannot tell a correction from a glitch, and a glitch would misdate a sound record.
+
+**Test.** `a_clock_that_is_set_right_in_an_outage_costs_no_crest_of_either_minute` and `test_two_minutes_keep_their_crests_on_a_corrected_clock`.

@@ -69,3 +69,42 @@ fn no_entry_moves_back_to_an_epoch_that_has_a_report() {
         assert!(signed.borrow().late.len() >= 3, "{away_epochs}, {end_ms}");
     }
 }
+
+/// The clock shows the same minute twice. In some cases it even shows both crests in one epoch.
+#[test]
+fn a_clock_that_is_set_right_in_an_outage_costs_no_crest_of_either_minute() {
+    for (second_mm, gap) in [(6000, 11), (8000, 11), (6000, 12), (8000, 12), (6000, 13)] {
+        for reboots in [false, true] {
+            let mut world = World::signing(Plan::of(6, 5));
+            let (signed, schedule) = (watch(&mut world), world.charter.schedule);
+            cut_off(&mut world);
+            world.run_epochs(8);
+            while schedule.tick_ms(world.epoch()) % 60_000 >= schedule.period_ms {
+                world.run_epochs(1);
+            }
+            world.set_clock(STATION, 60_000);
+            let mut flow = |level_mm: i32, epochs: u64, clock_ms: i64| {
+                world.set_gauge(STATION, move |_| Some(level_mm));
+                let start = world.run_epochs(epochs).start;
+                world.set_clock(STATION, clock_ms);
+                start
+            };
+            flow(1000, 5, 60_000);
+            let first = flow(7000, 1, 60_000);
+            flow(1000, 3, 0);
+            flow(1000, gap - 4, 0);
+            let second = flow(second_mm, 1, 0);
+            flow(1000, MINUTE_EPOCHS, 0);
+            if reboots {
+                world.restart(STATION);
+            }
+            reconnect(&mut world);
+            world.run_epochs(16);
+            let late = &signed.borrow().late;
+            // After a boot nothing tells the two minutes apart, and the record must still be sent.
+            assert!(late.values().any(|it| *it >= 7000), "{late:?}");
+            let crests = [first, second].map(|it| late.get(&it).copied());
+            assert!(reboots || crests == [Some(7000), Some(second_mm)], "{gap}, {first}: {late:?}");
+        }
+    }
+}

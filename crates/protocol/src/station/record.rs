@@ -180,7 +180,8 @@ impl Record {
     pub fn keep_unless_signed(&mut self, view: View) -> Vec<Action> {
         let is_needed = |(it, _): &(Entry, _)| view.ledger.signed_mm(it.epoch).is_none();
         let Some((entry, stamp)) = self.pending.take().filter(is_needed) else { return Vec::new() };
-        let Some(hour) = self.keep(view.known.rosters.schedule(), entry) else { return Vec::new() };
+        let schedule = view.known.rosters.schedule();
+        let Some(hour) = self.keep(schedule, entry, Some(stamp)) else { return Vec::new() };
         if !entry.is_signed() {
             let stamps = self.stamps.entry(hour).or_default();
             stamps.retain(|it| it.epoch != entry.epoch);
@@ -217,12 +218,13 @@ impl Record {
         let epoch_at = |taken_ms| schedule.epoch_at(now.unix_ms_at(taken_ms)).min(view.epoch() - 1);
         moved.extend(self.adrift.take(epoch_at));
         moved.sort_by_key(|it| it.epoch);
-        changed.extend(moved.into_iter().filter_map(|it| self.keep(schedule, it)));
+        changed.extend(moved.into_iter().filter_map(|it| self.keep(schedule, it, None)));
         changed.into_iter().map(|hour| self.save(hour)).collect()
     }
 
     /// Takes the entry if it is its minute's first or highest. Returns the hour that has changed.
-    fn keep(&mut self, schedule: Schedule, entry: Entry) -> Option<u64> {
+    /// Entries from before the clock was set are of another minute in truth, so it displaces none of them.
+    fn keep(&mut self, schedule: Schedule, entry: Entry, stamp: Option<Stamp>) -> Option<u64> {
         let hour = hour_of(schedule, entry.epoch);
         let minute = |it: &Entry| LateReports::minute_of(schedule, it.epoch);
         // A clock that was ahead may have left later entries. Only a signed one shows that its epoch has come.
@@ -233,9 +235,18 @@ impl Record {
             return None;
         }
         let entries = self.hours.entry(hour).or_default();
-        let same_minute = Vec::from_iter(entries.iter().filter(|it| minute(it) == minute(&entry)));
+        let is_apart = |it: &&Stamp| stamp.is_some_and(|new| new.is_by_another_clock(it, schedule));
+        let stamps = self.stamps.get(&hour).into_iter().flatten();
+        let apart = Vec::from_iter(stamps.filter(is_apart).map(|it| it.epoch));
+        let is_a_rival = |it: &&Entry| minute(it) == minute(&entry) && !apart.contains(&it.epoch);
+        let same_minute = Vec::from_iter(entries.iter().filter(is_a_rival));
         let highest = same_minute.iter().max_by_key(|it| it.stage_mm).map(|it| **it);
         if highest.is_some_and(|it| it.stage_mm >= entry.stage_mm) {
+            return None;
+        }
+        // An epoch has room for one entry.
+        if let Some(stamp) = stamp.filter(|_| apart.contains(&entry.epoch)) {
+            self.adrift.note(stamp.after, stamp.taken_ms, entry.stage_mm);
             return None;
         }
         let is_full = same_minute.len() >= LateReports::MAX_PER_MINUTE
@@ -311,6 +322,7 @@ impl Record {
             return (None, Vec::new());
         };
         let (rosters, before, mut reports) = (&view.known.rosters, entries.clone(), Vec::new());
+        thin_out(rosters.schedule(), entries);
         // A message that is sent again has the same reports, so that the witnesses' answers add up.
         let last = self.sent.as_ref().map(|it| it.last).filter(|it| before[0].epoch <= *it);
         let last = last.unwrap_or(view.epoch().saturating_sub(2));
@@ -360,6 +372,15 @@ impl Record {
         }
         put(label, &((hour, entries), self.boot, self.stamps.entry(hour).or_insert(stamps)))
     }
+}
+
+/// Leaves each minute's first and highest. It has more if its clock was set and no stamp has moved them.
+fn thin_out(schedule: Schedule, entries: &mut Vec<Entry>) {
+    let minute = |it: &Entry| LateReports::minute_of(schedule, it.epoch);
+    let kept = entries.chunk_by(|a, b| minute(a) == minute(b)).flat_map(|all| {
+        [all[0]].into_iter().chain(all[1..].iter().copied().max_by_key(|it| it.stage_mm))
+    });
+    *entries = kept.collect();
 }
 
 fn hour_of(schedule: Schedule, epoch: Epoch) -> u64 {

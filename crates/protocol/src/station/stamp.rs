@@ -26,6 +26,13 @@ pub struct Stamp {
 }
 
 impl Stamp {
+    /// Whether the wall clock was set between the two, so that one minute by it is two in truth.
+    pub fn is_by_another_clock(&self, other: &Self, schedule: Schedule) -> bool {
+        let [ours, theirs] = [(self, other), (other, self)]
+            .map(|(a, b)| schedule.tick_ms(a.epoch).saturating_add(b.taken_ms));
+        ours.abs_diff(theirs) > LAG_PERIODS * schedule.period_ms
+    }
+
     /// The entry's true epoch, if it has another. The time must be borne out.
     pub fn corrected(&self, schedule: Schedule, now: Now) -> Option<Epoch> {
         // A pause can only make this too late, so no entry is truly later.
