@@ -2,7 +2,9 @@
 
 import time
 
-from support.system import get_json, wait_for
+import pytest
+
+from support.system import get_json, status_of, wait_for
 from test_lists_with_datums import steady
 
 
@@ -30,3 +32,29 @@ def test_a_witness_that_has_fetched_a_dark_reachs_readings_proves_them_to_a_rela
         list(map(basin.kill, ["w2", "w3", "w4", "w5"]))
         basin.start("relay1")
         wait_for("the relay's", lambda: ask("relay1", f"epochs/{last}")["status"] == "signed")
+
+
+class HeldBack(Exception):
+    """A witness calls a reading `unknown`, and serves it with the proof of its scale."""
+
+
+@pytest.mark.xfail(strict=True, raises=HeldBack, reason="it takes no reports as a proof")
+def test_known_issue_a_witness_without_a_quorum_gives_a_reading_that_its_reports_prove(tmp_path):
+    with steady(tmp_path) as basin:
+
+        def url(server: str, leaf: str) -> str:
+            return basin.url(f"/v1/reaches/r01/{leaf}", server)
+
+        first = basin.next_outcome()["epoch"]
+        basin.kill("w1")
+        wait_for("more readings", lambda: get_json(url("w5", "latest"))["epoch"] > first + 5)
+        list(map(basin.kill, ["r01-s01", "r01-s02", "r01-s03"]))
+        time.sleep(2)
+        last = get_json(url("w5", "latest"))["epoch"]
+        list(map(basin.kill, ["w2", "w3"]))
+        basin.start("w1")
+        reports = url("w1", f"reports?from={last}&to={last}")
+        wait_for("its bracket", lambda: any("bound_mm" in it for it in get_json(reports)))
+        time.sleep(2)
+        if status_of(url("w1", f"epochs/{last}")) != 200:
+            raise HeldBack
