@@ -33,14 +33,6 @@ def test_a_healthy_witness_gives_a_parked_reachs_latest(tmp_path):
             assert status_of(basin.url("/v1/reaches/r01/latest", "w1")) == 200
 
 
-class OldLatest(Exception):
-    """A witness names a reading as the newest, though it holds a newer one."""
-
-
-class HeldBack(Exception):
-    """A witness that has heard the others calls a reading that it holds `unknown`."""
-
-
 def ask(basin: SmallBasin, server: str, leaf: str) -> dict:
     """Empty if the server refuses, or is not up yet."""
     with contextlib.suppress(OSError):
@@ -62,15 +54,11 @@ def after_a_missed_turn(tmp_path: Path) -> Iterator[tuple[SmallBasin, int]]:
         yield basin, ask(basin, "w5", "latest")["epoch"]
 
 
-@pytest.mark.xfail(strict=True, raises=OldLatest, reason="the newer readings are held back")
-def test_known_issue_a_witness_that_missed_a_turn_gives_no_old_latest(after_a_missed_turn):
+def test_a_witness_that_missed_a_turn_gives_no_old_latest(after_a_missed_turn):
     basin, newest = after_a_missed_turn
-    if ask(basin, "w1", "latest").get("epoch", newest) < newest:
-        raise OldLatest
+    assert ask(basin, "w1", "latest").get("epoch", newest) >= newest
 
 
-@pytest.mark.xfail(strict=True, raises=HeldBack, reason="a parked witness asks for no proof")
-def test_known_issue_a_witness_that_missed_a_turn_gives_its_readings(after_a_missed_turn):
+def test_a_witness_that_missed_a_turn_gives_its_readings(after_a_missed_turn):
     basin, newest = after_a_missed_turn
-    if ask(basin, "w1", f"epochs/{newest}").get("status") != "signed":
-        raise HeldBack
+    assert ask(basin, "w1", f"epochs/{newest}").get("status") == "signed"

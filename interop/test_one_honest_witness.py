@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from support.system import get_json, status_of, wait_for
 from test_lists_with_datums import steady
 
@@ -34,12 +32,7 @@ def test_a_witness_that_has_fetched_a_dark_reachs_readings_proves_them_to_a_rela
         wait_for("the relay's", lambda: ask("relay1", f"epochs/{last}")["status"] == "signed")
 
 
-class HeldBack(Exception):
-    """A witness calls a reading `unknown`, and serves it with the proof of its scale."""
-
-
-@pytest.mark.xfail(strict=True, raises=HeldBack, reason="it takes no reports as a proof")
-def test_known_issue_a_witness_without_a_quorum_gives_a_reading_that_its_reports_prove(tmp_path):
+def test_a_witness_without_a_quorum_gives_a_reading_that_its_reports_prove(tmp_path):
     with steady(tmp_path) as basin:
 
         def url(server: str, leaf: str) -> str:
@@ -56,5 +49,4 @@ def test_known_issue_a_witness_without_a_quorum_gives_a_reading_that_its_reports
         reports = url("w1", f"reports?from={last}&to={last}")
         wait_for("its bracket", lambda: any("bound_mm" in it for it in get_json(reports)))
         time.sleep(2)
-        if status_of(url("w1", f"epochs/{last}")) != 200:
-            raise HeldBack
+        assert status_of(url("w1", f"epochs/{last}")) == 200

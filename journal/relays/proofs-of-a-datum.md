@@ -52,13 +52,14 @@ A backup does not carry the doubt either, so a reading that is backed up while i
 
 ### Why it was removed
 
-Within a quarter of an hour, an independent test and CI showed four faults. None took a liar or a datum, whereas the bug that the gate mends takes both.
+Within a quarter of an hour, an independent test and CI showed the faults below. None took a liar or a datum, whereas the bug that the gate mends takes both.
 
 | Fault | Cause |
 |---|---|
 | A witness that missed a parked reach's turn gave an old `latest`, and passed `/healthz` (bug 2410) | `latest` fell back to the last proved reading, and still counted as current |
 | In a parked reach, witnesses and stations called readings that they held `unknown` (2411) | A parked witness answers no question about the present, so no doubt could be lifted |
 | A witness without a quorum called a reading `unknown`, and served it under `reports` (2412) | The gate took no bracket of reports as a proof, and that route read below it |
+| A station that crashed just after it had served a reading called that `unknown` (2413) | The gate opened before its file was removed |
 | A relay of over 256 reaches held its readings back | It shares the nodes' code for commits, which raised the doubt, and has no protocol to lift it |
 
 A next try must take reports as a proof, work in a parked reach, and raise the doubt in the driver, not in the store.

@@ -10,4 +10,6 @@ Before the two fixes `latest` was 503 for that time. A witness that has missed n
 
 **A fix to try.** Let `lacks_only_parked` demand that no reading at all is held back. That alone brings bug 2160 back for such a witness, until bug 2411 is mended.
 
-**Test.** `test_known_issue_a_witness_that_missed_a_turn_gives_no_old_latest`.
+**Test.** `test_a_witness_that_missed_a_turn_gives_no_old_latest`.
+
+**Fix.** The gate that caused it [was removed](../../relays/proofs-of-a-datum.md#why-it-was-removed).

@@ -9,4 +9,6 @@ A station that was paused over a turn did the same with the last reading, after 
 
 **A fix to try.** Let a parked witness ask and answer about the present, as it answers greetings. Or take a quorum's greetings as the proof, since they answer a nonce and name the newest roster.
 
-**Test.** `test_known_issue_a_witness_that_missed_a_turn_gives_its_readings`.
+**Test.** `test_a_witness_that_missed_a_turn_gives_its_readings`.
+
+**Fix.** The gate that caused it [was removed](../../relays/proofs-of-a-datum.md#why-it-was-removed).

@@ -10,4 +10,6 @@
 
 **A fix to try.** Lift the doubt through any epoch of which the witness holds a bracket. Then let `reports` read the outcome through the gate.
 
-**Test.** `test_known_issue_a_witness_without_a_quorum_gives_a_reading_that_its_reports_prove`.
+**Test.** `test_a_witness_without_a_quorum_gives_a_reading_that_its_reports_prove`.
+
+**Fix.** The gate that caused it [was removed](../../relays/proofs-of-a-datum.md#why-it-was-removed).

@@ -10,3 +10,5 @@ A station that was killed 0.3 s later gave the reading in all nine tries, beside
 **A fix to try.** Open the gate only once the file's change is durable.
 
 **Test.** None, since the window is too short for a steady one on real processes.
+
+**Fix.** The gate that caused it [was removed](../../relays/proofs-of-a-datum.md#why-it-was-removed).
