@@ -69,3 +69,7 @@
 | [2301](bug-2301-a-short-export-has-too-long-a-line.md) | A short export before many rosters failed its audit | See the entry |
 | [2346](bug-2346-a-hung-backup-holds-up-the-caches-streams.md) | A hung second relay keeps a stream from opening at the cache | See the entry |
 | [2347](bug-2347-the-stream-of-all-reaches-says-unknown-after-a-pause.md) | The cache's `/v1/stream` still calls signed epochs `unknown` after a pause | See the entry |
+| [2410](bug-2410-an-old-latest-after-a-missed-turn.md) | A witness that has missed a parked reach's turn gives an old `latest` | See the entry |
+| [2411](bug-2411-a-parked-reach-proves-no-scale.md) | In a parked reach, a reading that is held back stays `unknown` until the next turn | See the entry |
+| [2412](bug-2412-a-witness-withholds-a-reading-that-its-reports-prove.md) | A witness withholds a reading that its own reports prove | See the entry |
+| [2413](bug-2413-a-served-reading-is-in-doubt-again.md) | A station serves a reading, crashes, and calls it `unknown` | See the entry |
