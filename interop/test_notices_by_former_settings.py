@@ -260,6 +260,5 @@ def test_a_stage_just_above_the_river_is_not_reached(valley, agency):
     lower_a_stage_under_a_warning(valley, agency, 4900)
 
 
-@pytest.mark.xfail(strict=True, raises=FalseNoticeError, reason="the hysteresis holds the crest")
-def test_known_issue_nor_is_it_reached_by_a_crest_from_before_the_edit(valley, agency):
+def test_nor_is_it_reached_by_a_crest_from_before_the_edit(valley, agency):
     lower_a_stage_under_a_warning(valley, agency, 5500)

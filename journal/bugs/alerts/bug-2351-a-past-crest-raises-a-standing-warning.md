@@ -6,6 +6,6 @@
 
 **Cause.** `Given::update` leaves out the readings from before the edit only if no warning stands. Otherwise the hysteresis holds the old crest's new stage.
 
-**Fix.** None yet. To try: let earlier readings hold no stage above that of the standing warning.
+**Fix.** The readings from before the edit are left out if they would make the warning more severe than both the standing one and the later readings do.
 
-**Test.** `test_known_issue_nor_is_it_reached_by_a_crest_from_before_the_edit`, expected to fail.
+**Test.** `test_nor_is_it_reached_by_a_crest_from_before_the_edit`.

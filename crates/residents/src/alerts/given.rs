@@ -82,14 +82,18 @@ impl Given {
     }
 
     pub fn update(&mut self, settings: &Settings, common: &Common, at: Moment) {
-        // A crest from before the settings changed raises no stage, not even by the hysteresis.
-        let since_ms = if self.warning().is_none() { self.since_ms() } else { 0 };
         // A level that lacked its reports gives way to what they have since proved.
         let own = || self.course.readings().filter(|it| !common.has_cleared_the_doubt_of(*it));
         let readings = || own().chain(common.course.readings());
-        let first_ms = readings().map(|it| it.time_ms).max().unwrap_or(0).min(since_ms);
-        self.course =
-            Course::default().with(&settings.place, readings().filter(|it| it.time_ms >= first_ms));
+        let first_ms = readings().map(|it| it.time_ms).max().unwrap_or(0).min(self.since_ms());
+        let from = |first_ms: u64| {
+            Course::default().with(&settings.place, readings().filter(|it| it.time_ms >= first_ms))
+        };
+        // A crest from before the settings changed raises no stage, not even by the hysteresis. It may uphold one.
+        let (whole, recent) = (from(0), from(first_ms));
+        let [by_all, by_recent] = [whole, recent].map(|it| severity(it.stage(&settings.place)));
+        let upholds = |it: &Alert| by_all <= severity(it.stage.as_ref()).max(by_recent);
+        self.course = if self.warning().is_some_and(upholds) { whole } else { recent };
         for alert in common.alerts.range(self.first_to_follow(common)..) {
             self.give(alert.clone(), at);
         }
