@@ -25,6 +25,7 @@ mod rosters;
 pub mod saved;
 mod scrub;
 mod standing;
+mod status;
 mod store;
 mod undecided;
 #[allow(clippy::disallowed_methods, reason = "it reads a device")]
@@ -32,13 +33,14 @@ pub mod vmclock;
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-pub use archive::{Archive, Keyed, Status};
+pub use archive::{Archive, Keyed};
 pub use basin_api::lock;
 pub use disk::{DiskSpace, HUNG_AFTER};
 pub use gains::Gains;
 pub use kept_rosters::{KeptRosters, may_lack_rosters_on_disk, rosters_on_disk};
 pub use present::since_boot;
 pub use reports::{Finding, RECENT_REPORT_EPOCHS, ReportCursor, ReportFiles, SPARE_REPORT_EPOCHS};
+pub use status::Status;
 pub use store::{
     Conflict, MissedRun, Pages, Runs, Store, StoreError, read_all_that_can_be, snapshot,
     upgrade_format,
