@@ -440,3 +440,10 @@ def test_a_gauges_command_cannot_read_the_stations_secrets(station_file):
     with samples(config_file) as lines:
         assert next(lines) == "0 mm"
         assert not soon(lines, "1000 mm")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it runs as the station's user")
+def test_known_issue_a_command_that_is_not_confined_cannot_read_the_secrets(station_file):
+    sensor = script("echo $(head -c1 identity.key | wc -c) $(date +%s)")
+    with samples(station_file(sensor)) as lines:
+        assert not soon(lines, "1000 mm")

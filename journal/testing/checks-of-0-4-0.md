@@ -40,6 +40,29 @@ Two second readers checked the tests that these changes altered. These demands o
 
 A leaver of a parked reach is now tested in the simulator alone. The messages `PutOff` and `AskWaited` have no safeguard.
 
+## The remaining known bugs, and their fixes
+
+Four independent tests of `b1f71a11` found 31 bugs: the core with [a record](a-record-of-b1f71a11.md) (2060 to 2067), the clients (2080 to 2095), [the runbooks under systemd](the-runbooks-under-systemd.md) (2100 to 2104), and overload (2040, 2041).
+Five more tried the fixes, and found 29. Most of those came with a fix.
+
+| Fixes tried | Bugs found |
+|---|---|
+| Keys, orders, and the proofs of a datum | 2260 to 2265 |
+| Confinement, restarts, releases and limits | 2280 to 2282 |
+| Edited stages, journaled reports and the cache | 2340 to 2351 |
+| Loggers, pages, a fast clock, and parking for a link or a disk | 2360 to 2363 |
+| The gate for datums at stations and witnesses | 2410 to 2413 |
+
+Four fixes were undone, since their bugs were worse: that gate, the key of an old reach's emptied founder (2300), confinement by default (2280), and a relay's health beside parked reaches (2282).
+
+**No independent test has run** the fixes of 2062, 2100 to 2104, 2151, 2152, 2161, 2260 to 2262, 2264 and 2301. Nobody has run the updater's scripts under systemd since the day of proving was changed (2380).
+
+Two second readers checked the altered tests, and the demands that had been lost are back, four of them as expected failures. These gaps stay:
+
+- The test of bug 1745 watches a relay for only 3 s, and no test kills a confined command at its timeout.
+- The test of a trial across a change of wire format needs the program of 0.3.0, so CI skips it.
+- Of parking's old demands, 80% of a full link and the bound after one long stall of the disk are back. A link's return takes 13 to 18 periods, where nine were demanded. The demands on CPU are not back.
+
 ## The judges
 
 - The simulator's judge no longer lets a level be 100 mm off beside slow honest stations. `promises/` no longer excuses a blank `fleet` after a resize, or secrets that a station keeps past a closing.

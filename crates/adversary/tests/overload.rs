@@ -178,6 +178,13 @@ fn known_issue_pleading_liars_make_no_epoch_late_on_a_fiftieth_of_a_processor() 
     assert_eq!(late, 0, "epochs are late");
 }
 
+/// About one run in four tips over, and then loses several epochs in a row.
+#[test]
+#[should_panic(expected = "over 3 are late")]
+fn known_issue_pleading_liars_make_at_most_three_epochs_late_in_one_run() {
+    assert!(late_on_shared_processors(Strategy::Plead, 50, 0) <= 3, "over 3 are late");
+}
+
 /// As when 32 reaches are founded at once on six cores.
 #[test]
 #[should_panic(expected = "the reach does not sign")]

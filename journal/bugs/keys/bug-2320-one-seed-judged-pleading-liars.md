@@ -21,3 +21,4 @@ A run either stays on time, or tips over and loses many epochs in a row. In seed
 **What failed.** A plan or result gives way only while the last epoch is signed (B4). We let it give way while any of the last 12 is, as bulk messages do. Seeds 0 to 11 still had 30 late epochs, and seed 0 the same 5, so that was dropped.
 
 **Fix.** The test allows 3 late epochs a seed as before, but on average over seeds 0 to 11. The old code's worst dozen just meets that. The known issue stays open.
+A second reader found that less strict: the old code has 15 on that dozen, and no single run is bounded. So the old demand stays, as the expected failure `known_issue_pleading_liars_make_at_most_three_epochs_late_in_one_run`.
