@@ -43,7 +43,7 @@ A leaver of a parked reach is now tested in the simulator alone. The messages `P
 ## The remaining known bugs, and their fixes
 
 Four independent tests of `b1f71a11` found 31 bugs: the core with [a record](a-record-of-b1f71a11.md) (2060 to 2067), the clients (2080 to 2095), [the runbooks under systemd](the-runbooks-under-systemd.md) (2100 to 2104), and overload (2040, 2041).
-Five more tried the fixes, and found 29. Most of those came with a fix.
+Six more tried the fixes, and found 36. Most of those came with a fix.
 
 | Fixes tried | Bugs found |
 |---|---|
@@ -52,10 +52,13 @@ Five more tried the fixes, and found 29. Most of those came with a fix.
 | Edited stages, journaled reports and the cache | 2340 to 2351 |
 | Loggers, pages, a fast clock, and parking for a link or a disk | 2360 to 2363 |
 | The gate for datums at stations and witnesses | 2410 to 2413 |
+| The fixes of 2240, 2340 to 2345, 2351, 2360 and 2361 | 2460 to 2466, all open |
 
 Four fixes were undone, since their bugs were worse: that gate, the key of an old reach's emptied founder (2300), confinement by default (2280), and a relay's health beside parked reaches (2282).
 
-**No independent test has run** the fixes of 2062, 2100 to 2104, 2151, 2152, 2161, 2260 to 2262, 2264 and 2301. Nobody has run the updater's scripts under systemd since the day of proving was changed (2380).
+**No independent test has run** the fixes of 2062, 2100 to 2104, 2151, 2152, 2161, 2260 to 2262, 2264, 2301, 2346, 2347, 2349, 2362 and 2380 to 2382. Nobody has run the updater's scripts under systemd since the day of proving was changed (2380).
+
+The fix of 2361 stays, though it brought 2464 and 2465. A row such as `TIME,ERR,FAULT`, which silenced a station for the rest of its file, seems far commoner than those two headers. That is a judgement, and no real loggers' files were counted.
 
 Two second readers checked the altered tests, and the demands that had been lost are back, four of them as expected failures. These gaps stay:
 

@@ -92,3 +92,7 @@
 | [2348](bug-2348-an-old-disk-warns-by-a-mended-stage.md) | A relay with an old disk warns the agency by a stage that was mended since | See the entry |
 | [2350](bug-2350-an-edit-at-the-upgrade-hides-a-missed-flood.md) | An edit at the upgrade hides a missed public flood | See the entry |
 | [2351](bug-2351-a-past-crest-raises-a-standing-warning.md) | A crest from before an edit raises a standing public warning | See the entry |
+| [2460](bug-2460-a-new-datum-ends-a-warning-of-a-raised-stage.md) | A new datum ends the warning of a raised stage | See the entry |
+| [2461](bug-2461-a-past-crest-raises-an-equally-severe-stage.md) | A crest from before an edit raises an equally severe stage | See the entry |
+| [2462](bug-2462-a-slow-clock-lowers-a-stage-in-the-past.md) | A slow clock lets the feed judge the past by a lowered stage | See the entry |
+| [2463](bug-2463-an-edit-in-an-outage-tells-of-no-stage.md) | An edit in an outage of the witnesses tells of no stage | See the entry |

@@ -73,3 +73,6 @@
 | [2281](bug-2281-a-command-cannot-read-a-replaced-file.md) | A slow command can never read a file that its logger often replaces | See the entry |
 | [2360](bug-2360-a-row-outweighs-a-header-that-moves-the-level.md) | One row outweighs a header that moves the level | See the entry |
 | [2361](bug-2361-a-bad-row-with-two-words-voids-the-file.md) | A bad row with two words voids the rest of a logger's file | See the entry |
+| [2464](bug-2464-a-column-named-level-passes-for-a-torn-copy.md) | A header that renames the column to `level` passes for a torn copy | See the entry |
+| [2465](bug-2465-a-dated-header-passes-for-a-bad-row.md) | A header that begins with the time passes for a bad row | See the entry |
+| [2466](bug-2466-an-alarm-that-names-the-level-voids-the-file.md) | An alarm that names the level voids the rest of a logger's file | See the entry |
