@@ -11,3 +11,4 @@ Both levels were within the tolerance, as the promises demand there. Reruns, man
 | `a3991b1e` | 10 | 1 | As in CI |
 
 **Cause.** Not traced. `mixed` liars draw each epoch's strategy from the authority's key and the epoch, so the seed does not fix the scene. The older program fails it too, but was not seen to fail it in the same way.
+With the older program, one run each of 13 fixed strategies passed, so no single strategy was shown to cause it.
