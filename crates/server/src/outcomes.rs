@@ -148,7 +148,7 @@ pub async fn all_latest(
 
 /// The gate of every route that names a reach. While a server cannot tell the datums of its history, it
 /// answers only on the routes that are known to give no level, and on those of the saved alerts, which name
-/// their own datums.
+/// their own datums. The outcomes' routes meet the gate in [`place`], so that a malformed request is told so.
 pub fn require_datums_on(route: &str, archive: &Archive) -> Result<(), Refusal> {
     const WITHOUT_LEVELS: [&str; 13] = [
         "key.pem",
@@ -167,7 +167,8 @@ pub fn require_datums_on(route: &str, archive: &Archive) -> Result<(), Refusal> 
     ];
     let leaf = route.strip_prefix("/v1/reaches/{reach}/").and_then(|it| it.split('/').next());
     let is_of_alerts = route.starts_with("/alerts/") || route.ends_with("/alerts.atom");
-    if is_of_alerts || leaf.is_some_and(|it| WITHOUT_LEVELS.contains(&it)) {
+    let is_placed = route.ends_with("/epochs") || route.ends_with("/epochs/{epoch}");
+    if is_of_alerts || is_placed || leaf.is_some_and(|it| WITHOUT_LEVELS.contains(&it)) {
         return Ok(());
     }
     require_datums(archive)
@@ -330,6 +331,7 @@ struct Placed {
 /// first nor confirmed to be open. It refuses rather than let `unknown` promise an outcome for one
 /// that may be before the first.
 async fn place(archive: &Archive, asked: RangeInclusive<Epoch>) -> Result<Placed, Refusal> {
+    require_datums(archive)?;
     let earliest = archive.earliest_epoch();
     let first = earliest.unwrap_or(0).max(*asked.start());
     let mut last = first.saturating_add(MAX_EPOCHS_PER_ANSWER - 1).min(*asked.end());

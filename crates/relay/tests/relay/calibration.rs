@@ -450,6 +450,17 @@ async fn a_leap_is_still_held_back_after_a_restart() {
 }
 
 #[tokio::test]
+async fn a_server_that_withholds_its_levels_still_names_the_fault_of_a_request() {
+    let (_rig, relay, epoch) = after_a_leap(true).await;
+    let (one, range) = (format!("/{epoch}"), format!("?from={epoch}&to={epoch}"));
+    let malformed = ["/soon", "/-1", "?from=one&to=2", "?from=1"].map(|it| (it, 400));
+    for (asked, status) in malformed.into_iter().chain([(&*one, 503), (&range, 503)]) {
+        let path = format!("/v1/reaches/r07/epochs{asked}");
+        assert_eq!(client().get(&relay.http, &path).await.unwrap().status, status, "{asked}");
+    }
+}
+
+#[tokio::test]
 async fn a_true_leap_is_served_on_a_quorums_word() {
     let (rig, relay, epoch) = after_a_leap(false).await;
     rig.hear_the_others(0);
