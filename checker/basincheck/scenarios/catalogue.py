@@ -33,6 +33,8 @@ from .stage import Stage
 
 CI, FULL, LONG = TIERS = "ci", "full", "long"
 STRATEGIES = tuple(liars.HALLMARKS)
+MIXED_STRATEGIES = tuple(it for it in STRATEGIES if it not in ("mixed", "worst", "patient"))
+"""Those from which `mixed` draws by the authority's key and the epoch, which no seed fixes."""
 LEADING_STRATEGIES = "late-reveal", "bad-leader", "stall-signing", "hoard", "mixed"
 """Those that gain most from a witness."""
 PULLING_STRATEGIES = "stall-signing", "equivocate", "mixed"
@@ -79,6 +81,12 @@ def lying(plan: Plan, strategy: str, count: int | None = None, **others: str) ->
     count = Quorum(plan.stations).max_faulty if count is None else count
     names = (name for reach in plan.reach_names() for name in plan.station_names(reach)[:count])
     return replace(plan, liars=dict.fromkeys(names, strategy) | others)
+
+
+def dealt(plan: Plan, strategies: tuple[str, ...], **others: str) -> Plan:
+    """The lying stations take turns with the strategies, and each keeps its own."""
+    names = lying(plan, strategies[0]).liars
+    return replace(plan, liars=dict(zip(names, itertools.cycle(strategies))) | others)
 
 
 def led(plan: Plan, strategy: str, count: int | None = None) -> Plan:
@@ -210,7 +218,7 @@ def _ci() -> list[Scenario]:
         cutting(
             "four-witnesses-outnumbered",
             liars.outnumber_in_a_split,
-            lying(THIRTY_AND_FOUR, "mixed", **LYING_WITNESS),
+            dealt(THIRTY_AND_FOUR, MIXED_STRATEGIES, **LYING_WITNESS),
             is_always_in_range=True,
         ),
         Scenario("four-witnesses-lost", crashes.witnesses_lost, four),

@@ -5,8 +5,10 @@ from collections import Counter
 
 from ..client.survey import read_metrics
 from ..cluster import RELAY, WITNESS
+from ..history import now_ms
 from ..reading import MISSED, SIGNED
 from ..rig.usage import memory_bytes
+from .splits import note_views
 from .stage import Stage, require
 
 MEMORY_GROWTH_ALLOWED = 2
@@ -58,6 +60,10 @@ OTHER_HALLMARKS = {
 """The same for relays, and for witnesses."""
 
 FURTHER_ROUNDS = 4
+
+SPLIT_EPOCHS = 3
+HEALED_AT = 0.6
+"""Of a period: after the bids, yet so that all are connected again by the next tick."""
 
 
 def hallmarks(stage: Stage, liar: str) -> list[str]:
@@ -134,11 +140,13 @@ def outnumber_in_a_split(stage: Stage) -> None:
     stations, witnesses = stage.honest(), stage.witnesses()
     stage.hold(1, expect=SIGNED)
     stage.between_epochs()
-    with stage.faults.cut(stations[::2] + witnesses[::2], stations[1::2] + witnesses[1::2]):
-        held = stage.hold(3)
-        stage.note_views(held)
-    views = [view for epoch in held for view in stage.views[epoch]]
-    require(any(len(it.lies_mm) > len(it.honest_mm) for it in views), "lies never outnumbered")
+    sides = [stations[::2] + witnesses[::2], stations[1::2] + witnesses[1::2]]
+    with stage.faults.cut(*sides):
+        last_tick_ms = stage.reach.tick_ms(stage.reach.epoch_at(now_ms()) + SPLIT_EPOCHS)
+        held = note_views(stage, sides, last_tick_ms + HEALED_AT * stage.reach.period_ms)
+    for epoch in held:
+        is_outnumbered = any(view.is_outnumbered(stage.quorum) for view in stage.views[epoch])
+        require(is_outnumbered, f"lies did not outnumber in {epoch}")
 
 
 def doubled_by_a_split(stage: Stage, epochs: int) -> list[list[int | None]]:

@@ -14,6 +14,7 @@ from ..reading import parse_json
 from ..rig import disks
 from ..rig.basin import RigError
 from ..rig.links import Link
+from .splits import note_views
 from .stage import Stage
 
 USUAL, SLOW, AWFUL = Link(50, 50), Link(500, 1200), Link(1600, 3000, loss=0.03)
@@ -74,13 +75,12 @@ class Ordeal:
         self._reboot(self._stage.running())
         self._order(fifth, at_s=454, then_wait_s=5)
         honest = self._founders + [w for w in self._witnesses if not self._stage.process(w).liar]
-        epoch_at = self._stage.reach.epoch_at
-        began = epoch_at(now_ms())
         with self._cut(honest[::2], honest[1::2]):
-            time.sleep(PARTITION_S)
+            until_ms = now_ms() + PARTITION_S * 1000
             # Neither side has a quorum of witnesses, unless a liar is on both and there are four.
             if self._stage.lying_witnesses() and len(self._witnesses) == 4:
-                self._stage.note_views(range(began + 1, epoch_at(now_ms()) + 1))
+                note_views(self._stage, self._sides(honest[::2], honest[1::2]), until_ms)
+            sleep_until(until_ms)
 
     def two_swaps_without_shares(self) -> None:
         """Two honest stations go down 55 s into the fifth swap, and sleep through the sixth."""
@@ -144,11 +144,13 @@ class Ordeal:
         return [name for name in self._stage.running() if self._stage.process(name).role != RELAY]
 
     def _cut(self, near: list[str], far: list[str] | None = None):
-        """The sides are of founders. A newcomer is on the side of the one that it replaces."""
         far = far or [name for name in self._stations + self._witnesses if name not in near]
+        return self._faults.cut(*self._sides(near, far))
+
+    def _sides(self, *founders: list[str]) -> list[list[str]]:
+        """A newcomer is on the side of the founder that it replaces."""
         peers = self._peers()
-        sides = ([n for n in peers if self._seats.get(n, n) in side] for side in (near, far))
-        return self._faults.cut(*sides)
+        return [[n for n in peers if self._seats.get(n, n) in side] for side in founders]
 
     def _halved(self):
         return self._cut(self._stations[::2] + self._witnesses[::2])

@@ -162,18 +162,6 @@ class Stage:
         outcome = self.final_outcome(server, epoch)
         return outcome and outcome.level_mm
 
-    def note_views(self, epochs: range) -> None:
-        """Asks the honest witnesses for their reports. They must still be cut off from the rest."""
-        path = f"/v1/reaches/{self.reach.reach}/reports?from={epochs[0]}&to={epochs[-1]}&raw=1"
-        liars = self.liars()
-        self.views |= {epoch: [] for epoch in epochs}
-        for witness in (name for name in self.witnesses() if name not in self.faults.down):
-            answer = get(self.process(witness), path)
-            for held in parse_json(answer.body, list) if answer.status == 200 else []:
-                honest_mm = [it["level_mm"] for it in held["reports"] if it["station"] not in liars]
-                lies_mm = [it["level_mm"] for it in held["reports"] if it["station"] in liars]
-                self.views[held["epoch"]].append(View(honest_mm, lies_mm))
-
     def time_signing_ms(self) -> float:
         """How long the next epoch takes, so that faults can be aimed at the work itself."""
         self.until(0)

@@ -1,14 +1,51 @@
-# Bug 2480: the scenario `four-witnesses-outnumbered` fails by chance
+# Bug 2480: the scenario `four-witnesses-outnumbered` failed by chance
 
-**Found by** a full run of CI. **It is open,** and the scenario is unchanged.
+**Found by** a full run of CI. The test was wrong, and the product kept its promise.
 
-**How it showed.** The scene splits the honest stations beside 14 `mixed` liars and a lying witness. A level may then leave the honest range, but only if an honest witness held more lies than honest reports. In two epochs none did.
-Both levels were within the tolerance, as the promises demand there. Reruns, many at once on one machine:
+**How it showed.** The scene splits the 16 honest stations in half, beside 14 liars and a lying witness. `w2` and `w4` make a quorum with the liar, and `w3` is alone on the other side.
+A level could leave the honest range only if an honest witness held more lies than honest reports. Reruns, many at once on one machine:
 
 | Program | Runs | Failed | How |
 |---|--:|--:|---|
-| `b1f71a11` | 10 | 3 | Lies never outnumbered, once. A level was out of range in an epoch for which the scene notes no views, twice |
-| `a3991b1e` | 10 | 1 | As in CI |
+| `b1f71a11` | 10 | 3 | Lies never outnumbered, once. A level was out of range in the epoch after the split, twice |
+| `a3991b1e` | 10 | 1 | A level was out of range, and no honest witness held more lies |
 
-**Cause.** Not traced. `mixed` liars draw each epoch's strategy from the authority's key and the epoch, so the seed does not fix the scene. The older program fails it too, but was not seen to fail it in the same way.
-With the older program, one run each of 13 fixed strategies passed, so no single strategy was shown to cause it.
+## The causes
+
+We asked each honest witness for its reports every 50 ms, with one strategy for all the lying stations. With `selective`, two runs of two failed as in CI. This is the failing epoch of one, with Δ at 270 ms:
+
+| After the tick | `w2` and `w4` | `w3` |
+|---|---|---|
+| By 309 ms | 8 honest reports, 14 lies | 8 honest reports, no lies |
+| By 415 ms | 16 honest reports, 14 lies | The same |
+| At the end, when the judge asked | 16 honest reports, 14 lies | The same |
+
+1. **The judge asked too late, and the wrong witness answered for the rest.** The lying witness answers an honest witness's bid with a second bid, which cites all 16 honest reports (`DoubleBids`). The honest witness keeps those.
+   So whoever had bid on 8 honest reports and 14 lies later served 16 and 14. In each epoch that was signed out of range, the judge was content only because of `w3`, which never voted.
+   It failed when the liars happened to tell `w3` nothing, as `selective` and `late-reveal` do in some epochs.
+2. **The cut was healed some 50 ms after a tick.** The stations took 0.3 to 0.65 s to come back, and witnesses that no longer awaited them closed at Δ. So that epoch was sometimes a fourth epoch of the split.
+3. **The liars could be silent, or tell only one side, in all three epochs.** Then lies never outnumbered. `mixed` draws by the authority's key and the epoch, which no seed fixes.
+
+**The levels were allowed.** The other side's reports reached the voters only in answer to their bids. In the epoch above, their authors had been unheard for two epochs, so only a timely report counted (A2).
+Where they were awaited, the reports came at the last call of 3,558 ms or later, or after the overtime at 7,600 ms. So 8 honest reports counted against 14 lies, and the promise is the tolerance, which held.
+As a control, we let the lying witness pass reports on at once. All 16 then counted, and all three levels of the split were in range.
+
+**Wrong guesses.** We suspected a regression, but the product's part is the same in both programs' failures: a bid on 8 honest reports and 14 lies.
+Thirteen single runs with fixed strategies had passed, `selective` among them, because it starves `w3` in only one epoch of four.
+
+## The replacement
+
+| | Before | Now |
+|---|---|---|
+| Whose reports can excuse a level | Any honest witness's, even on the side without a quorum | Only those of a witness on the side with a quorum |
+| Which honest reports count | All that it served at the end of the split | Those that `docs/guarantees.md` counts: there by the last call, or by Δ if the station was unheard for two epochs |
+| Every witness's bracket must meet the range | Yes | The same |
+| Epochs that can be excused | Three | The same three. The cut ends at 0.6 of the third, so the next is whole |
+| Lies must outnumber | At any witness, in one epoch | At a voter, in each epoch |
+| The lying stations | All play one of 11 strategies, drawn for each epoch | The same 11 are dealt out among them, so every epoch has all |
+
+**Why it is as strict.** The second row is the only one that lets a record pass which failed before, and only a record in which the honest reports came too late to count.
+The first row refuses a real breach that the old judge passed: voters that hold all 16 honest reports in time and still choose a lie, while `w3` holds 8 and 14.
+A sample is dated when its answer has arrived, so a slow client can overlook a timely report, but can never blame a witness for a late one. `ordeal-mixed` keeps its `mixed` liars, and has the new judge too.
+
+**Tests.** `checker/tests/test_outnumbered.py` keeps its seven cases, and doctors records with that breach on each side of both time limits.
