@@ -502,8 +502,7 @@ fn levels_that_a_slow_clock_has_dated_in_an_outage_get_their_true_dates() {
 }
 
 /// The disk is from the end of the outage, and is put back before the crest has been sent.
-#[test]
-fn a_station_that_is_put_back_sends_the_rest_of_its_record() {
+fn check_the_rest_of_the_record_after(loss: Loss) {
     let mut world = World::signing(Plan::of(6, 5));
     let (signed, stored) = (watch(&mut world), watch_the_crest(&mut world));
     cut_off(&mut world);
@@ -512,9 +511,15 @@ fn a_station_that_is_put_back_sends_the_rest_of_its_record() {
     reconnect(&mut world);
     assert!(world.run_until(60_000, |_| !signed.borrow().late.is_empty()));
     assert!(stored.borrow().is_empty());
-    world.restart_after(STATION, Loss::PutBack, old);
-    world.run_epochs(30);
+    world.restart_after(STATION, loss, old);
+    let last = world.run_epochs(30).end - 1;
+    assert!(signed.borrow().all.contains_key(&last), "it does not report again");
     assert!(stored.borrow().len() >= 3, "the crest is lost");
+}
+
+#[test]
+fn a_station_that_is_put_back_sends_the_rest_of_its_record() {
+    check_the_rest_of_the_record_after(Loss::PutBack);
 }
 
 /// The old disk has entries of epochs that had yet to come, and that the lost disk has reported since.

@@ -6,18 +6,7 @@ use super::*;
 #[test]
 #[should_panic(expected = "the crest is lost")]
 fn known_issue_a_snapshot_of_a_whole_station_keeps_the_rest_of_its_record() {
-    let mut world = World::signing(Plan::of(6, 5));
-    let (signed, stored) = (watch(&mut world), watch_the_crest(&mut world));
-    cut_off(&mut world);
-    flood(&mut world);
-    let old = world.node(STATION).disk.clone();
-    reconnect(&mut world);
-    assert!(world.run_until(60_000, |_| !signed.borrow().late.is_empty()));
-    assert!(stored.borrow().is_empty());
-    world.restart_after(STATION, Loss::Snapshot, old);
-    let last = world.run_epochs(30).end - 1;
-    assert!(signed.borrow().all.contains_key(&last), "it does not report again");
-    assert!(stored.borrow().len() >= 3, "the crest is lost");
+    check_the_rest_of_the_record_after(Loss::Snapshot);
 }
 
 /// Returns the epoch of the crest, and those under which the witnesses have it. The simulator's restart is a boot.
