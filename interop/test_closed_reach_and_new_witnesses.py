@@ -1,6 +1,7 @@
 """What is left of a closed reach, once witnesses have been replaced."""
 
 import json
+import subprocess
 import urllib.error
 import urllib.request
 from collections.abc import Iterator
@@ -11,7 +12,7 @@ import pytest
 from basincheck.rig.basin import RigError
 
 from support.basin import SmallBasin, small_basin
-from support.system import get_json, status_of, wait_for
+from support.system import BASIN, free_port, get_json, status_of, wait_for
 
 
 @pytest.fixture
@@ -36,6 +37,24 @@ def refusal_at(url: str) -> tuple[int, str]:
 
 def swaps(*leavers: int) -> str:
     return "out,in\n" + "".join(f"w{it},w{it + 5}\n" for it in leavers)
+
+
+def run_basin(*words: object) -> str:
+    ended = subprocess.run([BASIN, *map(str, words)], capture_output=True, text=True, timeout=200)
+    if ended.returncode:
+        raise RigError(ended.stderr)
+    return ended.stderr
+
+
+def replace_dead_witnesses(basin: SmallBasin, *leavers: int) -> None:
+    for leaver in leavers:
+        basin.kill(f"w{leaver}")
+        give_orders(basin, swaps(leaver))
+
+
+def start_the_relay(basin: SmallBasin) -> None:
+    basin.start("relay1")
+    wait_for("the relay", lambda: status_of(basin.url("/v1/reaches", "relay1")) == HTTPStatus.OK)
 
 
 def close_while_no_relay_runs(basin: SmallBasin) -> int:
@@ -65,8 +84,7 @@ def test_a_closed_reach_outlasts_its_witnesses_though_no_relay_ran(basin) -> Non
     assert {epoch, last} <= {it[0] for it in given}
     with pytest.raises(RigError, match="r02 has closed.*no relay has yet copied"):
         give_orders(basin, swaps(1, 2, 3, 4, 5))
-    basin.start("relay1")
-    wait_for("the relay", lambda: status_of(basin.url("/v1/reaches", "relay1")) == HTTPStatus.OK)
+    start_the_relay(basin)
     give_orders(basin, swaps(1, 2, 3, 4, 5))
     for leaver in range(1, 6):
         basin.kill(f"w{leaver}")
@@ -90,9 +108,54 @@ def test_a_basin_without_a_relay_can_still_replace_its_witnesses(basin) -> None:
 
 def test_the_last_witness_of_a_closed_reach_stays_though_it_is_down(basin) -> None:
     close_while_no_relay_runs(basin)
-    for leaver in range(1, 5):
-        basin.kill(f"w{leaver}")
-        give_orders(basin, swaps(leaver))
+    replace_dead_witnesses(basin, 1, 2, 3, 4)
     basin.kill("w5")
     with pytest.raises(RigError, match="all that w5 holds"):
         give_orders(basin, swaps(5))
+    with pytest.raises(RigError, match="all that w5 holds"):
+        basin.command("recover", "--out=w5", "--yes")
+    evidence, order = (basin.directory.with_name(it) for it in ("evidence", "recovery"))
+    run_basin("recover", "collect", basin.directory / "charters/r01.toml", "-o", evidence)
+    key = f"--authority={basin.directory / 'authority.key'}"
+    run_basin("recover", "sign", evidence, "-o", order, key, "--out=w5", "--yes")
+    with pytest.raises(RigError, match="all that w5 holds"):
+        run_basin("recover", "send", order, f"--dir={basin.directory}", "--timeout-s=5")
+    basin.command("recover", "--out=w5", "--yes", "--despite-lacking-history")
+
+
+def test_an_offline_order_removes_no_witness_whose_closed_reach_no_relay_has(basin) -> None:
+    close_while_no_relay_runs(basin)
+    give_orders(basin, "action,in\nadd-witness,w6\n")
+    order, charter = basin.directory.with_name("w1.order"), basin.directory / "charters/r01.toml"
+    signing = f"--charter={charter}", f"--authority={basin.directory / 'authority.key'}"
+    run_basin("order", "remove-witness", order, "--out=w1", *signing)
+    with pytest.raises(RigError, match="w1 serves a closed reach"):
+        run_basin("order", "send", order, f"--charter={charter}")
+    with pytest.raises(RigError, match="r02 has closed.*all that w1 holds"):
+        run_basin("order", "send", order, f"--dir={basin.directory}")
+    start_the_relay(basin)
+    assert "carried out" in run_basin("order", "send", order, f"--dir={basin.directory}")
+
+
+def test_a_witness_that_has_moved_since_the_closing_is_not_taken_for_dead(basin) -> None:
+    close_while_no_relay_runs(basin)
+    basin.command("move", "--name=w1", f"--to=127.0.0.1:{free_port()}")
+    with pytest.raises(RigError, match="all that w1 holds"):
+        give_orders(basin, swaps(1))
+    start_the_relay(basin)
+    wait_for("the relay's copy", lambda: basin.latest("r02"))
+    give_orders(basin, swaps(1))
+
+
+def test_a_closed_reach_that_never_signed_holds_up_no_swap_of_a_dead_witness(tmp_path) -> None:
+    with small_basin(tmp_path, reaches=2, witnesses=5, period_ms=500, delta_ms=35) as basin:
+        sensor = 'kind = "command"\ncommand = ["false"]\nscale_mm = 1.0\nvalid = [0.0, 20.0]\n'
+        basin.use_sensor(f"[sensor]\n{sensor}offset_mm = 0\n", "r02")
+        basin.command("up", "--detach")
+        basin.reread_cluster()
+        key = basin.url("/v1/reaches/r02/key.pem", "w1")
+        wait_for("its key", lambda: status_of(key) == HTTPStatus.OK)
+        give_orders(basin, "action,reach,value\nclose,r02,for-good\n")
+        latest = basin.url("/v1/reaches/r02/latest", "w2")
+        assert refusal_at(latest) == (HTTPStatus.SERVICE_UNAVAILABLE, "no_reading")
+        replace_dead_witnesses(basin, 1)

@@ -20,6 +20,6 @@ A dead leaver needs no receipt, if another server has the reach. `despite-lackin
 
 **Cost.** Replacing a living witness of a closed reach needs a relay of this release, or the operator's word. After each start, a relay fetches a closed reach's last day again from the witnesses that remain.
 
-**Not covered.** `basin order remove-witness` and `basin recover` make no such check, and a witness that has moved since the closing counts as dead. The desk does not know the relays' keys, so it takes a receipt unverified.
+**Not covered.** Offline orders, recoveries and moved witnesses were [bugs 2560 to 2562](../history/bug-2560-offline-orders-drop-a-closed-reach.md). The desk does not know the relays' keys, so it takes a receipt unverified.
 
 **Tests.** `interop/test_closed_reach_and_new_witnesses.py`.

@@ -3,53 +3,113 @@
 //! A closed reach takes no order, so it seats no newcomer and cannot hold up a removal as an open one
 //! does (R4). The desk therefore asks whether a relay has copied what the leavers hold.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use basin_api::client::Client;
+use basin_api::client::{Answer, Client, ClientError};
 use basin_api::wire::{EDITION_HEADER, ReceiptJson};
-use basin_reading::{Epoch, Member, NodeKey, Nonce, Roster};
+use basin_protocol::orders::Step;
+use basin_protocol::roster::KnownRoster;
+use basin_reading::warning::Code;
+use basin_reading::{Epoch, Member, NodeKey, Nonce};
 use basin_relay::receipts::Question;
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use super::changes::leavers;
-use super::draft::Draft;
 use super::register::Register;
 use crate::shared::relays::Relay;
-use crate::shared::source::REQUEST_TIMEOUT;
+use crate::shared::source::{REQUEST_TIMEOUT, follow_rosters};
 
 /// A relay looks for reports to copy every five seconds.
 const COPYING_PATIENCE: Duration = Duration::from_secs(20);
 const ASK_EVERY: Duration = Duration::from_millis(250);
+pub const WAIVING_ORDERS: &str =
+    "order `add-witness`, and `remove-witness` with the value `despite-lacking-history`";
 
-/// Refuses drafts that remove a witness which may have the only copy of something of a closed reach.
-pub async fn check_leavers(dir: &Path, all: &[Register], drafts: &[Draft]) -> Result<()> {
-    let asked = drafts.iter().flat_map(|it| it.fresh.iter().map(|at| &it.list.steps[*at]));
-    let asked = asked.filter(|it| !it.conditions.despite_lacking_history);
-    let leaving = BTreeSet::from_iter(asked.flat_map(|it| leavers(&it.change)));
+/// The witnesses that these steps remove, unless the operator has waived the history.
+pub fn leavers_in<'a>(register: &Register, steps: impl Iterator<Item = &'a Step>) -> Vec<Member> {
+    let steps = steps.filter(|it| !it.conditions.despite_lacking_history);
+    let keys = BTreeSet::from_iter(steps.flat_map(|it| leavers(&it.change)));
+    let roster = register.newest();
+    roster
+        .witnesses
+        .iter()
+        .filter(|it| keys.contains(&it.key))
+        .map(|it| Member::clone(it))
+        .collect()
+}
+
+/// Refuses to remove a witness that may have the only copy of something of a closed reach. The leavers
+/// come from open reaches, since a closed one misses every move. `way_out` ends the refusal.
+pub async fn check_leavers(
+    dir: &Path,
+    all: &[Register],
+    leaving: &[Member],
+    way_out: &str,
+) -> Result<()> {
+    let leaving = BTreeMap::from_iter(leaving.iter().map(|it| (it.key, it)));
     let client = Client::new(REQUEST_TIMEOUT);
     for roster in all.iter().map(Register::newest).filter(|it| !it.is_open()) {
-        for leaver in roster.witnesses.iter().filter(|it| leaving.contains(&it.key)) {
+        for leaver in roster.witnesses.iter().filter_map(|it| leaving.get(&it.key)) {
             let (relays, reach, name) = (Relay::all(dir)?, roster.reach, &leaver.name);
-            let closed = Closed { roster: &roster, client: &client, relays: &relays };
+            let closed = Closed { roster: &roster, all, client: &client, relays: &relays };
             ensure!(
                 closed.can_spare(leaver, &leaving).await,
-                "nothing is signed: {reach} has closed, so no new witness takes over its readings and \
-                 reports, and no relay has yet copied all that {name} holds of them. Start a relay of \
-                 this release that serves {reach}, and try again. A desk asks the relays that `basin \
-                 enrol --relays` has named. To go on without one, order `add-witness`, and \
-                 `remove-witness` with the value `despite-lacking-history`, and keep the data of {name}"
+                "{reach} has closed, so no new witness takes over its readings and reports, and no \
+                 relay has yet copied all that {name} holds of them. Start a relay of this release \
+                 that serves {reach}, and try again. A desk asks the relays that `basin enrol \
+                 --relays` has named. To go on without one, {way_out}, and keep the data of {name}"
             );
         }
     }
     Ok(())
 }
 
+/// The same for orders that were signed offline. `kept` may be out of date, and is all that `dir` holds.
+pub async fn check_before_sending(
+    dir: Option<&Path>,
+    kept: &[Register],
+    leaving: &[Member],
+    way_out: &str,
+) -> Result<()> {
+    let Some(dir) = dir.filter(|it| it.is_dir()) else {
+        return check_serve_no_closed_reach(leaving, way_out).await;
+    };
+    let is_concerned = |it: &&Register| {
+        leaving.iter().any(|leaver| it.newest().witness_seat(&leaver.key).is_some())
+    };
+    let client = Client::new(REQUEST_TIMEOUT);
+    let catch_up =
+        async |it: &Register| follow_rosters(&client, it.rosters().clone(), &[]).await.into();
+    let concerned = join_all(kept.iter().filter(is_concerned).map(catch_up)).await;
+    check_leavers(dir, &concerned, leaving, way_out).await
+}
+
+/// Without the desk's directory, only the leavers can tell of other reaches.
+async fn check_serve_no_closed_reach(leaving: &[Member], way_out: &str) -> Result<()> {
+    #[derive(serde::Deserialize)]
+    struct Listed {
+        closed_from: Option<Epoch>,
+    }
+    let client = Client::new(REQUEST_TIMEOUT);
+    for (http, name) in BTreeSet::from_iter(leaving.iter().map(|it| (&it.http, &it.name))) {
+        let served: Vec<Listed> = client.get_json(http, "/v1/reaches").await.unwrap_or_default();
+        ensure!(
+            served.iter().all(|it| it.closed_from.is_none()),
+            "{name} serves a closed reach, and may have the only copy of its history. Give the \
+             desk's directory with --dir, so that the relays can be asked. Or {way_out}, and keep \
+             the data of {name}"
+        );
+    }
+    Ok(())
+}
+
 struct Closed<'a> {
-    roster: &'a Roster,
+    roster: &'a KnownRoster,
+    all: &'a [Register],
     client: &'a Client,
     relays: &'a [Relay],
 }
@@ -59,24 +119,37 @@ impl Closed<'_> {
         format!("/v1/reaches/{}/{leaf}", self.roster.reach)
     }
 
-    async fn can_spare(&self, leaver: &Member, leaving: &BTreeSet<NodeKey>) -> bool {
+    async fn can_spare(&self, leaver: &Member, leaving: &BTreeMap<NodeKey, &Member>) -> bool {
+        let relays = self.relays.iter().map(|it| &it.address);
         let Ok(held) = self.client.get(&leaver.http, &self.path("reports/held")).await else {
             // Nobody can copy from a dead witness, and the open reaches need it replaced.
-            return self.is_served_without(leaving).await;
+            let listed = self.all.iter().flat_map(|it| &it.rosters().newest().witnesses);
+            let staying = listed.filter(|it| {
+                self.roster.witness_seat(&it.key).is_some() && !leaving.contains_key(&it.key)
+            });
+            return self.is_served_by(staying.map(|it| &it.http).chain(relays).collect()).await;
         };
+        if held.status == 404 || held.json::<Vec<Epoch>>().is_ok_and(|files| files.is_empty()) {
+            return true;
+        }
+        // A relay seeks a witness that has moved at its old address, and so can give no receipt for it.
+        if self.roster.witnesses.iter().all(|it| it.http != leaver.http) {
+            return self.is_served_by(relays.collect()).await;
+        }
         let edition =
             held.headers.get(EDITION_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
-        held.status == 404
-            || held.json::<Vec<Epoch>>().is_ok_and(|files| files.is_empty())
-            || self.await_a_receipt(leaver, edition).await
+        self.await_a_receipt(leaver, edition).await
     }
 
-    async fn is_served_without(&self, leaving: &BTreeSet<NodeKey>) -> bool {
-        let others = self.roster.witnesses.iter().filter(|it| !leaving.contains(&it.key));
-        let servers = others.map(|it| &it.http).chain(self.relays.iter().map(|it| &it.address));
+    /// A server answers for `latest` only once it has caught up. The reach may never have signed.
+    async fn is_served_by(&self, servers: BTreeSet<&String>) -> bool {
         let path = self.path("latest");
-        let answers = join_all(servers.map(|it| self.client.get(it, &path))).await;
-        answers.into_iter().flatten().any(|it| it.status == 200)
+        let answers = join_all(servers.into_iter().map(|it| self.client.get(it, &path))).await;
+        answers
+            .into_iter()
+            .flatten()
+            .map(Answer::success)
+            .any(|it| matches!(it, Ok(_) | Err(ClientError::Refused { code: Code::NoReading, .. })))
     }
 
     /// Whether a relay says in time that it has copied this witness's reports up to the closing.

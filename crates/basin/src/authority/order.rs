@@ -10,6 +10,7 @@ use basin_protocol::statement::Signed;
 
 use super::bundle::{Bundle, Chain};
 use super::checks::check;
+use super::closed_reaches::{WAIVING_ORDERS, check_before_sending, leavers_in};
 use super::delivery::Delivery;
 use super::effects::warn_of_other_reaches;
 use super::erasure::conclude;
@@ -181,6 +182,17 @@ impl SendArgs {
             let standing = courier.standing().await?;
             succession.check_before(&courier.register, &standing, list)?;
             succession::check_datum(&courier, planned_at, list)?;
+            if !succession.has_a_plan() && standing.last_number < list.number {
+                let (dir, leaving) =
+                    (self.charter.as_deref(), leavers_in(&courier.register, list.steps.iter()));
+                let checked = check_before_sending(
+                    dir,
+                    kept.as_deref().unwrap_or_default(),
+                    &leaving,
+                    WAIVING_ORDERS,
+                );
+                checked.await.context("nothing is sent")?;
+            }
             succession::announce(&courier.register, &standing, list);
             let every_step = Vec::from_iter(0..list.steps.len());
             let generations =

@@ -3,12 +3,13 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use basin_cluster::Layout;
 use basin_protocol::orders::List;
 
 use super::bundle::{Bundle, Chain};
 use super::checks::check;
+use super::closed_reaches::{WAIVING_ORDERS, check_leavers, leavers_in};
 use super::draft::{Draft, draft};
 use super::register::Register;
 use super::request::Request;
@@ -19,7 +20,7 @@ use super::stages::{Excused, Prospect};
 use super::standing::Standing;
 use super::swap_precheck::{check_shares, obstacle};
 use super::witness_client::{Courier, in_each};
-use super::{closed_reaches, newcomers, succession, words};
+use super::{newcomers, succession, words};
 use crate::shared::missing_reaches::warn_of_missing_reaches;
 use crate::shared::system::{note, say};
 
@@ -97,7 +98,11 @@ impl Basin<'_> {
         };
         let mut packs = Vec::new();
         let drafts = draft_and_check(requests)?.0;
-        closed_reaches::check_leavers(self.dir, self.registers, &drafts).await?;
+        let leaving = Vec::from_iter(couriers.iter().zip(&drafts).flat_map(|(it, draft)| {
+            leavers_in(&it.register, draft.fresh.iter().map(|at| &draft.list.steps[*at]))
+        }));
+        let checked = check_leavers(self.dir, self.registers, &leaving, WAIVING_ORDERS).await;
+        checked.context("nothing is signed")?;
         in_each(couriers.iter().zip(drafts), async |(courier, draft)| {
             match Prospect::of(courier.register.rosters(), &draft) {
                 Some(prospect) => prospect.check(self.dir, self.excused).await,

@@ -50,6 +50,10 @@ impl Succession {
         }
     }
 
+    pub fn has_a_plan(&self) -> bool {
+        self.planned_after.is_some()
+    }
+
     /// Refuses a list that would cancel orders of which its plan knew nothing, or bring back any that
     /// have been cancelled since.
     pub fn check_before(

@@ -45,6 +45,12 @@ impl Checked {
     pub fn countersigners(&self) -> impl Iterator<Item = &Member> {
         self.recovery.countersigners()
     }
+
+    pub fn lost(&self) -> impl Iterator<Item = Member> {
+        let before = self.register.rosters().newest().witnesses.iter();
+        let lost = before.filter(|it| self.countersigners().all(|stays| stays.key != it.key));
+        lost.map(|it| Member::clone(it))
+    }
 }
 
 /// What each keeper enters. It covers all that the orders say, in every reach.

@@ -1,6 +1,6 @@
 //! Gathering a recovery's countersignatures, handing it in, and seeing the reach sign again (O14).
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -9,11 +9,12 @@ use basin_protocol::disaster_recovery::Request;
 use basin_protocol::orders::Order;
 use basin_protocol::roster::{Amendment, Approval};
 use basin_protocol::statement::Signed;
-use basin_reading::{Epoch, Member, Signature};
+use basin_reading::{Epoch, Member, ReachId, Signature};
 use futures_util::future::join_all;
 
 use super::losses::Losses;
 use super::order::Checked;
+use crate::authority::closed_reaches::check_before_sending;
 use crate::authority::delivery::Delivery;
 use crate::authority::erasure::conclude;
 use crate::authority::proofs::Proofs;
@@ -36,13 +37,53 @@ pub struct SendArgs {
     timeout_s: u32,
     #[command(flatten)]
     losses: Losses,
+    #[command(flatten)]
+    history: ClosedHistory,
+}
+
+#[derive(clap::Args)]
+pub struct ClosedHistory {
+    // Gains a recovery at once. Off, since a lost witness's disk may hold the only copy of a closed reach.
+    // Turn it on when that disk is destroyed, or put aside. No gain was measured
+    // (journal/bugs/history/bug-2560-offline-orders-drop-a-closed-reach.md).
+    /// Go on though no other server has the history of a closed reach of the lost witnesses. Keep
+    /// their data
+    #[arg(long)]
+    despite_lacking_history: bool,
+}
+
+impl ClosedHistory {
+    /// A closed reach that is itself recovered gets the new witnesses, and so needs no check.
+    pub async fn check(
+        &self,
+        dir: Option<&Path>,
+        kept: &[Register],
+        recovered: &[ReachId],
+        lost: &[Member],
+    ) -> Result<()> {
+        if self.despite_lacking_history {
+            return Ok(());
+        }
+        let others = Vec::from_iter(
+            kept.iter()
+                .filter(|it| it.newest().is_open() || !recovered.contains(&it.reach()))
+                .cloned(),
+        );
+        check_before_sending(dir, &others, lost, "give --despite-lacking-history").await
+    }
 }
 
 impl SendArgs {
     pub async fn run(self) -> Result<()> {
         let kept = self.charter.as_deref().map(Register::open_all).transpose()?;
         let patience = Duration::from_secs(self.timeout_s.into());
-        let sent = in_each(Checked::read_all(&self.order)?, async |order| {
+        let orders = Checked::read_all(&self.order)?;
+        let reaches = Vec::from_iter(orders.iter().map(|it| it.register.reach()));
+        let (dir, lost) =
+            (self.charter.as_deref(), Vec::from_iter(orders.iter().flat_map(Checked::lost)));
+        let checked = self.history.check(dir, kept.as_deref().unwrap_or_default(), &reaches, &lost);
+        checked.await.context("nothing is sent")?;
+        let sent = in_each(orders, async |order| {
             let register = own_copy(order.register.clone(), kept.as_deref())?;
             let servers = Vec::from_iter(order.countersigners().map(|it| it.http.clone()));
             send(&mut Courier::new(register, &servers, patience).await?, &order, self.losses).await

@@ -13,7 +13,7 @@ use super::choice::worth_recovering;
 use super::collect::collect;
 use super::countersign::countersign;
 use super::order::{Checked, hash};
-use super::send::send;
+use super::send::{ClosedHistory, send};
 use super::sign::Terms;
 use crate::authority::newcomers;
 use crate::authority::office::{Office, OfficeArgs};
@@ -35,6 +35,8 @@ pub struct WholeArgs {
     incoming: Vec<String>,
     #[command(flatten)]
     terms: Terms,
+    #[command(flatten)]
+    history: ClosedHistory,
 }
 
 impl WholeArgs {
@@ -55,6 +57,7 @@ impl WholeArgs {
             }
         }
         in_each(&couriers, async |it| self.await_those_that_stay(it, &moved).await).await?;
+        self.check_closed_reaches(&office, &couriers).await.context("nothing is signed")?;
         move_witnesses(&office, &couriers, &moved).await?;
         let servers = Vec::from_iter(moved.iter().map(|(_, address)| address.to_string()));
         let reaches = in_each(&mut couriers, async |courier| {
@@ -121,6 +124,13 @@ impl WholeArgs {
             }
         }
         Ok(())
+    }
+
+    async fn check_closed_reaches(&self, office: &Office, couriers: &[Courier]) -> Result<()> {
+        let named = |name| couriers.iter().find_map(|it| it.register.member(name).cloned());
+        let lost = Vec::from_iter(self.terms.lost.iter().map(String::as_str).filter_map(named));
+        let reaches = Vec::from_iter(couriers.iter().map(|it| it.reach));
+        self.history.check(Some(&office.dir), &office.registers, &reaches, &lost).await
     }
 
     /// Those that countersign leave the log, so none does unless all can.

@@ -119,14 +119,7 @@ fn lines(register: &Register, recovery: &Recovery) -> Vec<String> {
 }
 
 pub fn vouching(orders: &[Checked]) -> String {
-    let mut lost = BTreeSet::new();
-    for order in orders {
-        let before = order.register.newest();
-        let is_gone = |it: &&Member| order.countersigners().all(|stays| stays.key != it.key);
-        lost.extend(
-            before.witnesses.iter().map(|it| &**it).filter(is_gone).map(|it| it.name.clone()),
-        );
-    }
+    let lost = BTreeSet::from_iter(orders.iter().flat_map(Checked::lost).map(|it| it.name));
     let (lost, others) =
         (Vec::from_iter(lost).join(", "), "that was ever ordered and is not listed");
     let stopped = match lost.as_str() {
