@@ -68,6 +68,10 @@ class Machine:
         (self.root / path).write_text(text)
         (self.root / path).chmod(0o755)
 
+    def run_for(self, hours: int, boot: str = "first") -> None:
+        self.write("proc/uptime", f"{hours * 3600 + 60}.25 9.5\n")
+        self.write("proc/sys/kernel/random/boot_id", f"{boot}\n")
+
     def attempt(self, script: str) -> str:
         ended = subprocess.run(
             ["sh", "-ec", script], cwd=self.root, env=self.env, capture_output=True, text=True
@@ -93,7 +97,7 @@ def machine() -> Iterator[Machine]:
     with tempfile.TemporaryDirectory() as root:
         it = Machine(Path(root))
         script = (SCRIPTS / "update").read_text()
-        it.write("update", re.sub(r"(?<=\w=)/(?=var/|usr/|run/|etc/)", f"{root}/", script))
+        it.write("update", re.sub(r"(?<=\w=)/(?=var/|usr/|run/|etc/|proc/)", f"{root}/", script))
         for name, body in STUBS.items():
             it.write(f"stubs/{name}", f"#!/bin/sh\n{body}\n")
         for tree in ".", "package":
@@ -101,6 +105,7 @@ def machine() -> Iterator[Machine]:
         for unit in "basin-.service.d/common.conf", "basin-station@.service":
             it.write(f"package/lib/systemd/system/{unit}", "")
         (it.root / "run").mkdir()
+        it.run_for(0)
         fields = "Package: basin\nVersion: 1\nMaintainer: x\nDescription: x\nArchitecture: "
         it.write("package/DEBIAN/control", fields + it.attempt("dpkg --print-architecture"))
         it.write(f"{HOME}/config.toml", 'charter = "r01.toml"\ndata_dir = "data"\n')
@@ -255,10 +260,9 @@ def offer(machine: Machine, version: str, installed: str) -> None:
     machine.publish("*")
 
 
-def update_after(machine: Machine, hours: int, second_runs: str) -> str:
+def update_after(machine: Machine, hours: int, second_runs: str, boot: str = "first") -> str:
     """The second station has restarted just before."""
-    later = f'[ "$*" != +%s ] || set -- -d "{hours} hours" +%s'
-    machine.write("stubs/date", f'#!/bin/sh\n{later}\nexec /bin/date "$@"\n')
+    machine.run_for(hours, boot)
     machine.others = [station(2, version=second_runs), station(3)]
     return machine.update()
 
@@ -268,6 +272,21 @@ def test_a_rollout_goes_on_though_stations_restart_daily(machine):
     for hours in 0, 12, 23:
         assert WAITS in update_after(machine, hours, "1+abc")
     assert update_after(machine, 25, "1+abc").endswith("installed 1\n")
+
+
+def test_the_day_goes_on_through_the_waiting_stations_own_reboots(machine):
+    offer(machine, "1", installed="0.9")
+    for hours, boot in (5, "first"), (15, "first"), (13, "second"):
+        assert WAITS in update_after(machine, hours, "1+abc", boot)
+    assert update_after(machine, 2, "1+abc", "third").endswith("installed 1\n")
+
+
+def test_a_step_of_the_clock_does_not_shorten_the_day(machine):
+    offer(machine, "1", installed="0.9")
+    assert WAITS in update_after(machine, 0, "1+abc")
+    later = '[ "$*" != +%s ] || set -- -d "25 hours" +%s'
+    machine.write("stubs/date", f'#!/bin/sh\n{later}\nexec /bin/date "$@"\n')
+    assert WAITS in update_after(machine, 1, "1+abc")
 
 
 @pytest.mark.parametrize("is_published_again", [True, False])
