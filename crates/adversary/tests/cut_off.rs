@@ -447,7 +447,12 @@ fn watch_the_crest(world: &mut World) -> Rc<RefCell<BTreeMap<NodeId, Epoch>>> {
 
 /// Returns the epoch of the crest, which comes after more levels than fit one message.
 fn flood(world: &mut World) -> Epoch {
-    world.run_epochs(20 * MINUTE_EPOCHS);
+    world.run_epochs(19 * MINUTE_EPOCHS);
+    short_flood(world)
+}
+
+fn short_flood(world: &mut World) -> Epoch {
+    world.run_epochs(MINUTE_EPOCHS);
     world.set_gauge(STATION, |_| Some(7000));
     let crest = world.run_epochs(1).start;
     world.set_gauge(STATION, |_| Some(1000));

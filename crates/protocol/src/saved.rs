@@ -19,7 +19,7 @@ use crate::restart::mark::is_mark;
 use crate::roster::Amendment;
 use crate::signing::Memory;
 use crate::statement::{Digest, decode};
-use crate::station::{SavedHour, StampedHour};
+use crate::station::{AdriftHour, SavedHour, StampedHour};
 use crate::time::{Jump, Reservation};
 use crate::verdict::Verdict;
 use crate::voucher::VoucherSignature;
@@ -52,6 +52,7 @@ pub const KINDS: &[(&str, Decodes)] = &[
     ("precommits-", is::<Settled<Verdict>>),
     ("proposals-", is::<Vec<Proposal>>),
     (READING_PREFIX, is::<SavedReading>),
+    ("reported-adrift-", is::<AdriftHour>),
     ("reported-ahead", is::<Epoch>),
     ("reported-hour-", |it| is::<SavedHour>(it) || is::<StampedHour>(it)),
     ("reported-next", is::<Reservation>),

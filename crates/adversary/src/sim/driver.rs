@@ -156,9 +156,7 @@ impl World {
         let node = &self.nodes[id];
         let behind_ms = node.machine_ms(self.now_us) - node.clock_ms(self.now_us);
         if behind_ms > self.plan.period_ms && !node.is_paused() {
-            self.crash(id);
-            self.nodes[id].fresh_starts += 1;
-            self.start(id);
+            self.restart_without_a_boot(id);
         }
     }
 

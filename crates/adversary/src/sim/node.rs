@@ -57,7 +57,7 @@ pub struct Node {
     pub(super) process: Option<Process>,
     /// When each earlier run of its process ended.
     pub(super) deaths_us: Vec<u64>,
-    /// How many of those ended for a step of the clock, and so without a reboot.
+    /// How many of those ended without a reboot, as for a step of the clock.
     pub(super) fresh_starts: usize,
     pub(super) uplink: Uplink,
     pub(super) radio: Option<Radio>,

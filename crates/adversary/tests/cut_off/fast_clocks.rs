@@ -74,7 +74,7 @@ fn no_entry_moves_back_to_an_epoch_that_has_a_report() {
 #[test]
 fn a_clock_that_is_set_right_in_an_outage_costs_no_crest_of_either_minute() {
     for (second_mm, gap) in [(6000, 11), (8000, 11), (6000, 12), (8000, 12), (6000, 13)] {
-        for reboots in [false, true] {
+        for (restarts, reboots) in [(false, false), (true, false), (false, true)] {
             let mut world = World::signing(Plan::of(6, 5));
             let (signed, schedule) = (watch(&mut world), world.charter.schedule);
             cut_off(&mut world);
@@ -95,6 +95,9 @@ fn a_clock_that_is_set_right_in_an_outage_costs_no_crest_of_either_minute() {
             flow(1000, gap - 4, 0);
             let second = flow(second_mm, 1, 0);
             flow(1000, MINUTE_EPOCHS, 0);
+            if restarts {
+                world.restart_without_a_boot(STATION);
+            }
             if reboots {
                 world.restart(STATION);
             }
@@ -102,9 +105,36 @@ fn a_clock_that_is_set_right_in_an_outage_costs_no_crest_of_either_minute() {
             world.run_epochs(16);
             let late = &signed.borrow().late;
             // After a boot nothing tells the two minutes apart, and the record must still be sent.
-            assert!(late.values().any(|it| *it >= 7000), "{late:?}");
+            assert!(late.values().any(|it| *it == second_mm.max(7000)), "{late:?}");
             let crests = [first, second].map(|it| late.get(&it).copied());
             assert!(reboots || crests == [Some(7000), Some(second_mm)], "{gap}, {first}: {late:?}");
         }
     }
+}
+
+/// A disk from before those levels were sent is then put back in the same boot, and must convict nobody.
+#[test]
+fn a_restart_of_the_program_loses_no_level_that_only_the_boot_clock_can_date() {
+    let (mut world, count) = (World::signing(Plan::of(6, 5)), Cell::new(1000));
+    let (signed, stored) = (watch(&mut world), watch_the_crest(&mut world));
+    cut_off(&mut world);
+    world.set_clock(STATION, -3_600_000);
+    let crest = short_flood(&mut world);
+    world.set_gauge(STATION, move |_| Some(count.replace(count.get() + 1)));
+    world.restart_without_a_boot(STATION);
+    world.run_epochs(MINUTE_EPOCHS);
+    let old = world.node(STATION).disk.clone();
+    world.set_clock(STATION, 0);
+    reconnect(&mut world);
+    world.run_epochs(16);
+    let dates = Vec::from_iter(stored.borrow().values().copied());
+    assert!(dates.len() >= 3 && dates.iter().all(|it| *it == crest), "{dates:?} for {crest}");
+    let labels = || world.node(STATION).disk.values.keys();
+    assert!(!labels().any(|it| it.0.starts_with("reported-adrift-")));
+
+    world.crash(STATION);
+    world.node_mut(STATION).disk = old;
+    world.restart_without_a_boot(STATION);
+    let last = world.run_epochs(16).end - 1;
+    assert!(signed.borrow().all.contains_key(&last));
 }

@@ -1,5 +1,7 @@
 //! A station that was swapped out in an outage still gives its record.
 
+use basin_protocol::roster::Change;
+
 use super::*;
 
 #[test]
@@ -92,4 +94,55 @@ fn a_leaver_whose_clock_stays_slow_dates_its_record_by_the_witnesses() {
     world.run_epochs(40);
     let dates = Vec::from_iter(stored.borrow().values().copied());
     assert!(dates.len() >= 3 && dates.iter().all(|it| it.abs_diff(crest) <= 1), "{dates:?}");
+}
+
+/// The station starts in the outage, and nobody ever sets its clock. Returns whether its crest arrives.
+fn gives_its_crest(
+    is_closed: bool,
+    slow_ms: u64,
+    later_epochs: u64,
+    witnesses_gone: usize,
+) -> bool {
+    let mut world = World::signing(Plan::of(6, 5));
+    let (_signed, stored) = (watch(&mut world), watch_the_crest(&mut world));
+    cut_off(&mut world);
+    world.crash(STATION);
+    world.run_for_ms(100_000);
+    world.set_clock(STATION, -(slow_ms.min(world.now_ms() - 60_000) as i64));
+    world.start(STATION);
+    let crest = short_flood(&mut world);
+    if is_closed {
+        world.order_changes(vec![Change::Close]);
+        world.await_enactment();
+    } else {
+        let heir = world.add_node(Role::Station);
+        assert!(world.swap(STATION, heir, 120_000).is_some());
+        assert!(world.retire_without(&[STATION], 120_000));
+    }
+    world.run_epochs(later_epochs);
+    world.founding_witnesses()[..witnesses_gone].iter().for_each(|id| world.crash(*id));
+    reconnect(&mut world);
+    world.run_epochs(40);
+    let dates = Vec::from_iter(stored.borrow().values().copied());
+    assert!(dates.iter().all(|it| it.abs_diff(crest) <= 1), "{dates:?} for {crest}");
+    dates.len() >= 3
+}
+
+fn check_slow_clocks(is_closed: bool) {
+    // The clock shows a time after the seat, before the crest, or in 1970.
+    let clocks = [(0, 110), (100_000, 150), (3_600_000, 110), (u64::MAX, 110)];
+    let cases =
+        clocks.into_iter().flat_map(|(slow_ms, later)| [0, 2].map(|it| (slow_ms, later, it)));
+    let lost = Vec::from_iter(cases.filter(|it| !gives_its_crest(is_closed, it.0, it.1, it.2)));
+    assert!(lost.is_empty(), "the crest is lost in {lost:?}");
+}
+
+#[test]
+fn a_leaver_gives_its_record_to_three_witnesses_however_slow_its_clock_stays() {
+    check_slow_clocks(false);
+}
+
+#[test]
+fn a_closed_reachs_station_gives_its_record_to_three_witnesses_however_slow_its_clock_stays() {
+    check_slow_clocks(true);
 }

@@ -24,8 +24,6 @@ pub(super) struct Winding {
     gained_ms: u64,
     /// The newest outcome that it lacks.
     owed: Option<Epoch>,
-    /// The last epoch in which a station saw to its record.
-    record_seen_in: Epoch,
     has_erased: bool,
     pub is_at_rest: bool,
 }
@@ -113,10 +111,8 @@ impl Node {
         let Some(station) = self.station.as_mut().filter(|it| it.record.has_any_before(end)) else {
             return false;
         };
-        if std::mem::replace(&mut self.winding.record_seen_in, view.epoch()) != view.epoch() {
-            let effects = station.send_the_last_record(view, end);
-            self.apply(turn, effects);
-        }
+        let effects = station.send_the_last_record(view);
+        self.apply(turn, effects);
         may_try
     }
 

@@ -25,7 +25,7 @@ use crate::wire::{LateReports, Message};
 /// A live report waits for every value whose label begins with `reported-` (D1).
 const PREFIX: &str = Label::RECORD_PREFIX;
 /// Relays keep a flood's reports for a year. These take 30 MB. Hours are counted, so no clock can erase one.
-const KEPT_HOURS: usize = 400 * 24;
+pub(super) const KEPT_HOURS: usize = 400 * 24;
 /// Reports that too few witnesses have saved are sent again after so many epochs.
 const RESEND_EPOCHS: u64 = 6;
 /// A reach that has been served for so many epochs is having more than a turn (L3).
@@ -88,7 +88,8 @@ pub struct Record {
 
 impl Record {
     pub fn load(saved: &Saved, boot: BootId) -> Self {
-        let mut record = Self { hours: load(saved, PREFIX).collect(), boot, ..Self::default() };
+        let (hours, adrift) = (load(saved, PREFIX).collect(), Adrift::load(saved, boot));
+        let mut record = Self { hours, boot, adrift, ..Self::default() };
         for ((hour, entries), taken_in, stamps) in load::<StampedHour>(saved, PREFIX) {
             record.hours.insert(hour, entries);
             record.stamps.extend((taken_in == boot).then_some((hour, stamps)));
@@ -181,7 +182,7 @@ impl Record {
         let is_needed = |(it, _): &(Entry, _)| view.ledger.signed_mm(it.epoch).is_none();
         let Some((entry, stamp)) = self.pending.take().filter(is_needed) else { return Vec::new() };
         let schedule = view.known.rosters.schedule();
-        let Some(hour) = self.keep(schedule, entry, Some(stamp)) else { return Vec::new() };
+        let Some(hour) = self.keep(schedule, entry, Some(stamp)) else { return self.adrift.save() };
         if !entry.is_signed() {
             let stamps = self.stamps.entry(hour).or_default();
             stamps.retain(|it| it.epoch != entry.epoch);
@@ -189,7 +190,7 @@ impl Record {
         }
         let oldest = self.hours.keys().next().copied().filter(|_| self.hours.len() > KEPT_HOURS);
         let erasure = oldest.and_then(|it| self.retain(it, |_| false));
-        [self.save(hour)].into_iter().chain(erasure).collect()
+        self.adrift.save().into_iter().chain([self.save(hour)]).chain(erasure).collect()
     }
 
     /// Whether the dates of some entries rest on a clock that nobody has borne out.
@@ -219,7 +220,8 @@ impl Record {
         moved.extend(self.adrift.take(epoch_at));
         moved.sort_by_key(|it| it.epoch);
         changed.extend(moved.into_iter().filter_map(|it| self.keep(schedule, it, None)));
-        changed.into_iter().map(|hour| self.save(hour)).collect()
+        let erasures = self.adrift.save();
+        changed.into_iter().map(|hour| self.save(hour)).chain(erasures).collect()
     }
 
     /// Takes the entry if it is its minute's first or highest. Returns the hour that has changed.
@@ -237,17 +239,23 @@ impl Record {
         let entries = self.hours.entry(hour).or_default();
         let is_apart = |it: &&Stamp| stamp.is_some_and(|new| new.is_by_another_clock(it, schedule));
         let stamps = self.stamps.get(&hour).into_iter().flatten();
-        let apart = Vec::from_iter(stamps.filter(is_apart).map(|it| it.epoch));
-        let is_a_rival = |it: &&Entry| minute(it) == minute(&entry) && !apart.contains(&it.epoch);
+        let apart = BTreeMap::from_iter(stamps.filter(is_apart).map(|it| (it.epoch, *it)));
+        let is_a_rival =
+            |it: &&Entry| minute(it) == minute(&entry) && !apart.contains_key(&it.epoch);
         let same_minute = Vec::from_iter(entries.iter().filter(is_a_rival));
         let highest = same_minute.iter().max_by_key(|it| it.stage_mm).map(|it| **it);
         if highest.is_some_and(|it| it.stage_mm >= entry.stage_mm) {
             return None;
         }
-        // An epoch has room for one entry.
-        if let Some(stamp) = stamp.filter(|_| apart.contains(&entry.epoch)) {
-            self.adrift.note(stamp.after, stamp.taken_ms, entry.stage_mm);
-            return None;
+        // An epoch has room for one entry. The higher has it, since the other does not outlast a boot.
+        if let Some((stamp, other)) = stamp.zip(apart.get(&entry.epoch))
+            && let Some(held) = entries.iter().find(|it| it.epoch == entry.epoch)
+        {
+            if entry.stage_mm <= held.stage_mm {
+                self.adrift.note(stamp.after, stamp.taken_ms, entry.stage_mm);
+                return None;
+            }
+            self.adrift.note(other.after, other.taken_ms, held.stage_mm);
         }
         let is_full = same_minute.len() >= LateReports::MAX_PER_MINUTE
             && same_minute.iter().all(|it| it.epoch != entry.epoch);
