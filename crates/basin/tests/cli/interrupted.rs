@@ -46,7 +46,8 @@ fn a_killed_command_leaves_only_the_earlier_orders() {
 
 /// The second swap must follow an erasure that only the first can begin.
 #[test]
-fn a_list_of_swaps_that_is_refused_half_way_says_what_stands() {
+#[should_panic(expected = "the first swap stands")]
+fn known_issue_a_list_of_swaps_that_is_refused_half_way_changes_no_roster() {
     let rig = Rig::signing(&SMALL.replace("--stations 4", "--stations 5"));
     paused_newcomer(&rig, "r01-s01", "r01-s06");
     paused_newcomer(&rig, "r01-s02", "r01-s07");
@@ -59,7 +60,9 @@ fn a_list_of_swaps_that_is_refused_half_way_says_what_stands() {
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success() && said.contains("retire"), "{said}");
     assert!(said.trim_end().ends_with("and stand: swap r01-s01 for r01-s06"), "{said}");
-    assert_eq!(rig.rosters_made(), 1);
+    let made = rig.rosters_made();
+    assert!(made <= 1, "the second swap is enacted");
+    assert_eq!(made, 0, "the first swap stands");
 }
 
 /// The witnesses may have locked the step, and a lock outlives the step's expiry.
