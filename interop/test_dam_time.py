@@ -84,7 +84,7 @@ def test_a_machine_that_is_restored_or_moved_shows_no_level_until_it_has_asked_a
 def test_answers_to_another_nonce_do_not_tell_the_time(tmp_path):
     with ScriptedSource() as source:
         recorded = source.answers("ab" * 32)
-        source.answers = lambda _: recorded
+        source.answers = lambda *_: recorded
         with run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address]) as dam:
             source.send(reading(epoch_now() + 1, 3412))
             assert qualities(dam, 2) == {TIME_UNVERIFIED}
@@ -98,6 +98,18 @@ def test_one_lying_witness_changes_nothing(tmp_path, lie_s):
     ):
         replay_an_hour_late(source)
         assert qualities(dam, 1) <= {TIME_UNVERIFIED, NO_READING}
+        assert_good_with_its_true_age(dam, source)
+
+
+class BusySource(ScriptedSource):
+    def process_request_thread(self, *arguments):
+        time.sleep(PERIOD_MS / 3000)
+        super().process_request_thread(*arguments)
+
+
+def test_the_age_does_not_depend_on_how_soon_this_process_runs(tmp_path):
+    with BusySource() as source, run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address]) as dam:
+        dam.wait_until(quality=NO_READING)
         assert_good_with_its_true_age(dam, source)
 
 

@@ -4,6 +4,8 @@ import base64
 import contextlib
 import json
 import re
+import socket
+import struct
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -15,6 +17,8 @@ from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from .witnesses import Witness, challenge_answer, reports, voucher
 
 PERIOD_MS = 2000
+SO_TIMESTAMP, TIMEVAL = 29, struct.Struct("ll")
+"""Linux's, which Python does not name."""
 WITNESSES = [Witness() for _ in range(4)]
 SECRET = Ed25519PrivateKey.generate()
 KEY_PEM = SECRET.public_key().public_bytes(Encoding.PEM, PublicFormat.SubjectPublicKeyInfo)
@@ -38,6 +42,7 @@ class ScriptedSource(ThreadingHTTPServer):
 
     def __init__(self, witnesses: list[Witness] = WITNESSES, generation: int = 0):
         super().__init__(("127.0.0.1", 0), _Stream)
+        self.socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMP, 1)
         self.address = f"127.0.0.1:{self.server_port}"
         self.outcomes: list[dict] = []
         self.latest: dict | None = None
@@ -55,8 +60,8 @@ class ScriptedSource(ThreadingHTTPServer):
         """What a new stream carries first."""
         return []
 
-    def answers(self, nonce: str) -> list[dict]:
-        return [witness.answer(nonce) for witness in self.witnesses]
+    def answers(self, nonce: str, asked_s: float | None = None) -> list[dict]:
+        return [witness.answer(nonce, asked_s) for witness in self.witnesses]
 
     def challenge_answer(self, nonce: str) -> dict | None:
         roster = self.voucher.get("roster")
@@ -69,6 +74,14 @@ class ScriptedSource(ThreadingHTTPServer):
 
 
 class _Stream(BaseHTTPRequestHandler):
+    def handle(self) -> None:
+        """Witnesses read the clock as the kernel takes the request, however late this thread runs."""
+        room = socket.CMSG_SPACE(TIMEVAL.size)
+        _, stamps, *_ = self.connection.recvmsg(1, room, socket.MSG_PEEK)
+        seconds, micros = TIMEVAL.unpack(stamps[0][2]) if stamps else (time.time(), 0)
+        self.came_s = seconds + micros / 1e6
+        super().handle()
+
     def do_GET(self):
         if self.path.endswith("/latest") and self.server.latest:
             return self.answer(self.server.latest)
@@ -78,7 +91,7 @@ class _Stream(BaseHTTPRequestHandler):
         if text := self.server.roster_texts.get(self.path.partition("/proofs/roster?epoch=")[2]):
             return self.answer({"roster_text": text})
         if nonce := self.path.partition("/present?nonce=")[2]:
-            return self.answer(self.server.answers(nonce))
+            return self.answer(self.server.answers(nonce, self.came_s))
         if asked := re.search(r"/challenge\?nonce=(\w+)&by=key", self.path):
             return self.answer(self.server.challenge_answer(asked[1]))
         if not self.path.endswith("/stream"):

@@ -30,8 +30,8 @@ class Witness:
     def key(self) -> str:
         return self.secret.public_key().public_bytes_raw().hex()
 
-    def answer(self, nonce: str) -> Json:
-        clock_ms = int(time.time() * 1000) + self.ahead_ms
+    def answer(self, nonce: str, asked_s: float | None = None) -> Json:
+        clock_ms = int((asked_s or time.time()) * 1000) + self.ahead_ms
         present: Json = {"clock_ms": clock_ms, "unvoted_from": 0, "generation": self.generation}
         text = ["basin present v1", "reach r01", f"nonce {nonce}", *lines_of(present)]
         return present | {"witness": self.key, "path": [], "signature": sign(self.secret, text)}
