@@ -25,17 +25,19 @@ def note_views(stage: Stage, sides: list[list[str]], until_ms: float) -> range:
     wait_ms = last_call_ms(reach.period_ms, plan.delta_ms, stage.quorum)
     honest_votes = WitnessQuorum(plan.witnesses).settling - len(stage.lying_witnesses())
     stage.views |= {epoch: [] for epoch in epochs}
-    for witness in witnesses:
-        side = set(witnesses).intersection(*(it for it in sides if witness in it))
-        for epoch, levels_mm in _ask(stage, witness, epochs).items():
+    # A witness that has left may still run, but holds nothing.
+    seated = {name: held for name in witnesses if (held := _ask(stage, name, epochs))}
+    for witness, held in seated.items():
+        side = set(seated).intersection(*(it for it in sides if witness in it))
+        for epoch, levels_mm in held.items():
             view = View(
                 honest_mm=[mm for station, mm in levels_mm.items() if station not in liars],
                 lies_mm=[mm for station, mm in levels_mm.items() if station in liars],
                 counted=count_in_time(samples[witness], epoch, plan.delta_ms, wait_ms),
                 can_vote=len(side) >= honest_votes,
             )
-            held = f"{len(view.lies_mm)} lies and {len(view.honest_mm)} honest reports"
-            print(f"{witness} held {held} of {epoch}, of which {view.counted} count")
+            counts = f"{len(view.lies_mm)} lies and {len(view.honest_mm)} honest reports"
+            print(f"{witness} held {counts} of {epoch}, of which {view.counted} count")
             stage.views[epoch].append(view)
     return epochs
 

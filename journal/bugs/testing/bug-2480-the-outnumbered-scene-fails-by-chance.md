@@ -30,7 +30,7 @@ We asked each honest witness for its reports every 50 ms, with one strategy for 
 Where they were awaited, the reports came at the last call of 3,558 ms or later, or after the overtime at 7,600 ms. So 8 honest reports counted against 14 lies, and the promise is the tolerance, which held.
 As a control, we let the lying witness pass reports on at once. All 16 then counted, and all three levels of the split were in range.
 
-**Wrong guesses.** We suspected a regression, but the product's part is the same in both programs' failures: a bid on 8 honest reports and 14 lies.
+**Wrong guesses.** We suspected a regression. But with `selective`, `b1f71a11` failed in the same way in two runs of three.
 Thirteen single runs with fixed strategies had passed, `selective` among them, because it starves `w3` in only one epoch of four.
 
 ## The replacement
@@ -49,3 +49,5 @@ The first row refuses a real breach that the old judge passed: voters that hold 
 A sample is dated when its answer has arrived, so a slow client can overlook a timely report, but can never blame a witness for a late one. `ordeal-mixed` keeps its `mixed` liars, and has the new judge too.
 
 **Tests.** `checker/tests/test_outnumbered.py` keeps its seven cases, and doctors records with that breach on each side of both time limits.
+
+The new scene passed 28 runs of 28, three to five at once on six cores, and two of two with only `selective` liars, whose records the old judge would have refused. `ordeal-mixed` passed its one run.
