@@ -1,12 +1,12 @@
 """Warnings and all clears after an edit of the stages that the river does not bear out."""
 
-import pytest
-
 from support.clock import Clock
+from support.stages import ZERO_MM
 from test_notices_across_datums import FalseNoticeError
 from test_notices_after_edits import PUBLIC
 from test_notices_by_former_settings import (  # noqa: F401
     agency,
+    demand_the_end,
     miss_a_flood,
     stages,
     start_the_relay,
@@ -31,8 +31,7 @@ def test_an_equally_severe_stage_above_the_river_is_not_reached(valley, agency):
     lower_the_upper_of_two_extreme_stages(valley, agency, 6900)
 
 
-@pytest.mark.xfail(strict=True, raises=FalseNoticeError, reason="only severities are compared")
-def test_known_issue_a_past_crest_raises_no_equally_severe_stage(valley, agency):  # noqa: F811
+def test_a_past_crest_raises_no_equally_severe_stage(valley, agency):  # noqa: F811
     lower_the_upper_of_two_extreme_stages(valley, agency, 7500)
 
 
@@ -49,8 +48,7 @@ def test_a_lowered_stage_is_not_reached_by_a_missed_crest(valley, agency, tmp_pa
     lower_a_stage_after_a_missed_crest(valley, agency, Clock(tmp_path))
 
 
-@pytest.mark.xfail(strict=True, raises=FalseNoticeError, reason="the feed keeps the slow date")
-def test_known_issue_a_slow_clock_lowers_no_stage_in_the_past(valley, agency, tmp_path):  # noqa: F811
+def test_a_slow_clock_lowers_no_stage_in_the_past(valley, agency, tmp_path):  # noqa: F811
     lower_a_stage_after_a_missed_crest(valley, agency, Clock(tmp_path, -3600))
 
 
@@ -70,8 +68,7 @@ def test_a_missed_warning_stands_while_the_river_stays(valley, agency):  # noqa:
     raise_the_stage_in_a_missed_flood(valley, agency, changes_the_datum=False)
 
 
-@pytest.mark.xfail(strict=True, raises=FalseNoticeError, reason="its stage is not converted")
-def test_known_issue_a_new_datum_ends_no_missed_warning(valley, agency):  # noqa: F811
+def test_a_new_datum_ends_no_missed_warning(valley, agency):  # noqa: F811
     raise_the_stage_in_a_missed_flood(valley, agency, changes_the_datum=True)
 
 
@@ -92,6 +89,19 @@ def test_the_feeds_warning_outlasts_a_new_datum(valley, agency):  # noqa: F811
     raise_the_stage_under_a_warning(valley, agency, 6200)
 
 
-@pytest.mark.xfail(strict=True, raises=FalseNoticeError, reason="its stage is not converted")
-def test_known_issue_a_new_datum_ends_no_warning_of_a_raised_stage(valley, agency):  # noqa: F811
+def test_a_new_datum_ends_no_warning_of_a_raised_stage(valley, agency):  # noqa: F811
     raise_the_stage_under_a_warning(valley, agency, 7000)
+
+
+def test_nor_does_it_if_the_file_has_dropped_the_old_datum(valley, agency):  # noqa: F811
+    valley.set_stages({"Major": 6000})
+    valley.up()
+    valley.river_goes_to(6500)
+    valley.set_stages({"Major": 7000})
+    valley.reload()
+    valley.set_stages({"Major": ZERO_MM + 7000}, 'datum = "NAP"', on_nap=False)
+    valley.reload()
+    valley.change_the_datum()
+    valley.reload()
+    assert set(stages(agency)) == {"Major"}
+    demand_the_end(valley, agency)

@@ -18,7 +18,7 @@ use axum::{Json, Router};
 use basin_archive::Archive;
 use basin_reading::warning::Warning;
 use basin_reading::{Datum, Epoch, ReachId};
-use basin_residents::{Config, Place, StagesByDatum};
+use basin_residents::{Config, DatumStages, Place, StagesByDatum};
 use basin_server::{Cache, Refusal, Segments, UnstagedAtPeers};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -97,9 +97,10 @@ impl Stages {
         let (rosters, epoch) = (reach.known_rosters(), self.newest_epoch(&reach.archive));
         let (roster, mut warning) = (rosters.at(epoch), None);
         let datum = roster.annex.datum.as_ref();
-        let last = match self.memory.of(place.reach) {
-            Remembered { usable, crossings: None } => usable,
-            Remembered { usable, crossings: Some(crossings) } => {
+        let Remembered { usable, earlier, crossings } = self.memory.of(place.reach);
+        let last = match crossings {
+            None => usable,
+            Some(crossings) => {
                 usable.and_then(|it| format9::converted(&it, &rosters, &crossings, epoch))
             }
         };
@@ -115,11 +116,16 @@ impl Stages {
             });
             stated.datums.push(last);
         }
+        let is_of_another_datum = |it: &DatumStages| !Datum::are_same(it.datum.as_ref(), datum);
+        let earlier = last.iter().map(Place::own_stages).chain(earlier).find(is_of_another_datum);
         let chosen = stated.on(datum).cloned();
         let usable = chosen.clone().map(|it| place.with_only(it)).or(last);
         *place = place.on_one_of(chosen.unwrap_or_else(|| place.own_stages()), stated);
+        let is_dropped =
+            |it: &DatumStages| !place.stages.is_empty() && stated.on(it.datum.as_ref()).is_none();
+        place.other_datums.extend(earlier.clone().filter(is_dropped));
         let usable = usable.filter(|it| !it.stages.is_empty());
-        self.memory.set(place.reach, Remembered { usable, crossings: None });
+        self.memory.set(place.reach, Remembered { usable, earlier, crossings: None });
         let fault = place.datum_fault(roster);
         reach.archive.set_process_warnings("stages", Vec::from_iter(fault.clone().or(warning)));
         (datum.cloned(), fault)

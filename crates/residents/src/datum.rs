@@ -90,6 +90,30 @@ impl Place {
         Self { other_datums, ..self.with_only(chosen) }
     }
 
+    /// Where a stage that stood on that datum lies on the place's own. It may have been edited or taken out since, so
+    /// it keeps its distance from its namesake, or else from the nearest stage that is stated on both datums.
+    /// If none is, it is its namesake.
+    pub(crate) fn carry(&self, stage: &Stage, datum: Option<&Datum>) -> Option<Stage> {
+        if Datum::are_same(datum, self.datum.as_ref()) {
+            return Some(stage.clone());
+        }
+        let stated =
+            self.other_datums.iter().filter(|it| Datum::are_same(it.datum.as_ref(), datum));
+        let old = stated.flat_map(|it| &it.stages).filter(|it| it.notify_only == stage.notify_only);
+        // Public stages may share a name.
+        let pairs = old.enumerate().filter_map(|(at, old)| {
+            let mut new = self.stages.get(at).into_iter().chain(&self.stages);
+            Some((old, new.find(|it| it.name == old.name)?))
+        });
+        let distance =
+            |old: &Stage| (old.name != stage.name, old.level_mm.abs_diff(stage.level_mm));
+        let Some((old, new)) = pairs.min_by_key(|(old, _)| distance(old)) else {
+            return self.stages.iter().find(|it| it.name == stage.name).cloned();
+        };
+        let level_mm = new.level_mm.saturating_add(stage.level_mm.saturating_sub(old.level_mm));
+        Some(Stage { level_mm, ..stage.clone() })
+    }
+
     pub(crate) fn check_datums(&self) -> Result<(), String> {
         let mut named = vec![self.datum.clone()];
         for (name, levels) in &self.datums {

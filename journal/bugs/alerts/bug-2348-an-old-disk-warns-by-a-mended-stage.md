@@ -6,6 +6,8 @@
 
 **Cause.** The old ledger lacks the later edition, so the relay takes all the time since the backup for an absence under the old one.
 
-**Fix.** None yet. To try: date an edition no later than the last change of its file, or ask the peers for their editions. At least mark as superseded what only former settings make of the present level.
+**Fix.** After an absence, an edit applies from the last change of its file, but from no earlier than the newest reading that the relay held at its start. See [the date of an edit](../../relays/the-date-of-an-edit.md).
 
-**Test.** `test_known_issue_an_old_disk_warns_by_no_stage_that_was_mended_since`, expected to fail.
+**Left.** If the present settings are copied in after the restore, or were edited twice since the backup, the disk is that of a relay which was down until the edit. No rule can tell the two apart, and the second must tell of its flood.
+
+**Tests.** `test_an_old_disk_warns_by_no_stage_that_was_mended_since` and `after_an_absence_an_edit_applies_from_the_change_of_its_file`. `known_issue_an_old_disk_with_a_new_copy_of_the_settings_warns_by_no_former_stage` is expected to fail.

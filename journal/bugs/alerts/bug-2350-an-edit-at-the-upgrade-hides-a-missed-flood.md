@@ -6,6 +6,8 @@
 
 **Cause.** Data format 10 has no edition, so `unknown_until_ms` hides every public change before the start, whatever was edited.
 
-**Fix.** None yet. To try: post those changes by the new settings, as is done for the `notify_only` stages. Or have the upgrade's runbook keep edits apart from it.
+**Fix.** That release did save the stages that were last in force, in `stages.json`, and the digest of its settings with its alerts. If those stages give that digest, under any `status`, they become the first edition. To judge the absence by the new settings instead would have made a flood of a lowered stage.
 
-**Test.** None yet. It needs the program of 0.3.0.
+**Left.** An edit of `title`, or of `[alerts]` other than `status`, in the same stop. No digest then matches, so nothing shows whether the missed flood was real or an exercise.
+
+**Test.** `an_edit_at_the_upgrade_neither_hides_a_missed_flood_nor_makes_one`.

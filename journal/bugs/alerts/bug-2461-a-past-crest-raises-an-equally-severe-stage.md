@@ -6,6 +6,6 @@
 
 **Cause.** `Given::update` compares severities, and two stages may have the same.
 
-**Fix.** None yet. To try: where the severities are equal, keep the earlier readings only if their stage is no higher than the namesake of the standing one.
+**Fix.** Readings from before an edit uphold an equally severe stage only if it is no higher than the standing warning's namesake, or than that warning's level if it has none (`covers`).
 
-**Test.** `test_known_issue_a_past_crest_raises_no_equally_severe_stage`, expected to fail.
+**Test.** `test_a_past_crest_raises_no_equally_severe_stage`.

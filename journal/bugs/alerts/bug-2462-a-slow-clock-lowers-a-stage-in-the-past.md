@@ -6,6 +6,6 @@
 
 **Cause.** `Watcher::confirm_the_start` dates only the editions of the notices anew. `Given::configure` has a date of its own, which stays that of the slow clock.
 
-**Fix.** None yet. To try: let `confirm_the_start` move the date in `Given` too, also without `[notify]`.
+**Fix.** The feed and the notices date an edit by [one rule](../../relays/the-date-of-an-edit.md), with or without `[notify]`. The doubt about the date is saved, so a restart before the witnesses answer no longer keeps the slow date. A slow clock at a later start no longer pulls a confirmed date back.
 
-**Test.** `test_known_issue_a_slow_clock_lowers_no_stage_in_the_past`, expected to fail.
+**Tests.** `test_a_slow_clock_lowers_no_stage_in_the_past`, `a_slow_clock_at_a_later_start_moves_no_edit`, and `each_epoch_is_told_by_the_settings_of_its_time_whatever_is_edited`, which now draws slow clocks.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use basin_archive::durable::{PUBLIC_MODE, replace};
 use basin_archive::saved::{Fault, read_json};
 use basin_reading::ReachId;
-use basin_residents::Place;
+use basin_residents::{DatumStages, Place};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
@@ -26,6 +26,9 @@ type Reaches = BTreeMap<ReachId, Remembered>;
 pub struct Remembered {
     /// The stages that were last in force.
     pub usable: Option<Place>,
+    /// Those that were in force on the datum before. The file may have dropped them while a warning by them stands.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier: Option<DatumStages>,
     /// Only data format 9 and before have this. `usable` is then as it was written, and not yet converted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub crossings: Option<Crossings>,
@@ -112,7 +115,7 @@ mod tests {
         memory.set(reach, Remembered::default());
         tokio::time::sleep(READ_EVERY).await;
         assert!(path.is_symlink(), "the file has been written over");
-        let stages = Remembered { usable: Some(Place::unnamed(reach)), crossings: None };
+        let stages = Remembered { usable: Some(Place::unnamed(reach)), ..Remembered::default() };
         let json = serde_json::to_vec(&Reaches::from([(reach, stages.clone())])).unwrap();
         replace(&path, &json, PUBLIC_MODE).unwrap();
         outdated.notified().await;

@@ -17,6 +17,7 @@ use basin_reading::Epoch;
 use serde::{Deserialize, Serialize};
 
 use super::common::Common;
+use super::dating::{Doubt, Loading};
 use super::message::{Alert, Dates, Document, EXPIRE_MS, Heading, RENEW_MS, Settings};
 use crate::AlertStatus::Actual;
 use crate::course::{Course, height, is_still_at};
@@ -37,6 +38,8 @@ pub struct Given {
     pub course: Course,
     /// The digest of the settings, and when they last changed. New stages raise no alert for the past.
     settings: Option<(String, u64)>,
+    #[serde(default)]
+    doubt: Doubt,
 }
 
 #[derive(Clone, Copy)]
@@ -44,6 +47,8 @@ pub struct Moment {
     pub now_ms: u64,
     /// Later than `now_ms` if the reach is silent, and the relay's clock is ahead of all that it can prove.
     pub clock_ms: u64,
+    /// It is no later than this, by the clock and by the readings.
+    pub at_most_ms: u64,
     /// A reading from before this is out of date.
     pub fresh_from_ms: u64,
     /// The readings before this epoch are on another datum.
@@ -74,11 +79,31 @@ impl Given {
         self.alerts.drain(..self.alerts.len().saturating_sub(ALERTS_KEPT));
     }
 
-    pub fn configure(&mut self, settings: &Settings, now_ms: u64) {
+    pub fn configure(&mut self, settings: &Settings, at: Loading) {
         let digest = settings.digest();
-        let since = |(old, since_ms)| if old == digest { now_ms.min(since_ms) } else { now_ms };
-        let since_ms = self.settings.take().map_or(0, since);
+        let is_edited = self.settings.as_ref().is_some_and(|(old, _)| *old != digest);
+        let since_ms = if is_edited { at.edited_ms.min(at.clock_ms) } else { self.since_ms() };
         self.settings = Some((digest, since_ms));
+        self.doubt.renew(is_edited, since_ms, at);
+    }
+
+    /// Takes the time of this start, as it is now known. Returns whether there is something to save.
+    pub fn correct_the_date(&mut self, start_ms: u64, is_confirmed: bool) -> bool {
+        let Some((_, since_ms)) = &mut self.settings else { return false };
+        let before = (*since_ms, self.doubt);
+        *since_ms = self.doubt.correct(*since_ms, start_ms, is_confirmed).unwrap_or(*since_ms);
+        before != (*since_ms, self.doubt)
+    }
+
+    /// If the settings are dated after `bound_ms`, it takes them for loaded now. A clock that no witness has
+    /// confirmed moves no date that they have.
+    pub fn redate_to(&mut self, bound_ms: u64, now_ms: u64, is_confirmed: bool) {
+        if let Some((_, since_ms)) = &mut self.settings
+            && *since_ms > bound_ms
+            && (is_confirmed || self.doubt.is_open())
+        {
+            *since_ms = now_ms;
+        }
     }
 
     pub fn update(&mut self, settings: &Settings, common: &Common, at: Moment) {
@@ -91,8 +116,9 @@ impl Given {
         };
         // A crest from before the settings changed raises no stage, not even by the hysteresis. It may uphold one.
         let (whole, recent) = (from(0), from(first_ms));
-        let [by_all, by_recent] = [whole, recent].map(|it| severity(it.stage(&settings.place)));
-        let upholds = |it: &Alert| by_all <= severity(it.stage.as_ref()).max(by_recent);
+        let [by_all, by_recent] = [whole, recent].map(|it| it.stage(&settings.place));
+        let upholds =
+            |it: &Alert| height(by_all) <= height(by_recent) || covers(it, by_all, settings, at);
         self.course = if self.warning().is_some_and(upholds) { whole } else { recent };
         for alert in common.alerts.range(self.first_to_follow(common)..) {
             self.give(alert.clone(), at);
@@ -116,6 +142,10 @@ impl Given {
 
     fn warning(&self) -> Option<&Alert> {
         self.alerts.back().filter(|it| it.is_warning())
+    }
+
+    pub fn is_by(&self, settings: &Settings) -> bool {
+        self.settings.as_ref().is_some_and(|(digest, _)| *digest == settings.digest())
     }
 
     /// When the settings last changed, or 0.
@@ -164,8 +194,12 @@ impl Given {
         let mut stage = self.course.stage(&settings.place);
         // The reading that reached a stage may be on an earlier datum. The stage keeps its hysteresis.
         let is_converted = warning.is_some_and(|it| it.reading.epoch < at.datum_from);
+        let carried =
+            before.and(warning).and_then(|it| it.stage_on(&settings.place, at.datum_from));
         let is_reached = |it: &&Stage| {
-            before.is_some_and(|before| before == *it || (is_converted && before.name == it.name))
+            carried.as_ref().is_some_and(|own| {
+                own == *it || (is_converted && (&own.name, own.level_mm) == (&it.name, it.level_mm))
+            })
         };
         let since = self
             .course
@@ -207,10 +241,15 @@ impl Given {
             let is_due = at.now_ms.abs_diff(it.heading().sent_ms) >= RENEW_MS;
             let is_due_by_the_clock = at.now_ms < at.clock_ms
                 && !it.is_unexpired(at.clock_ms.saturating_add(EXPIRE_MS - RENEW_MS));
+            // A fast clock has set its expiry, and has since been put right.
+            let lasts_too_long = it.is_unexpired(
+                at.at_most_ms.max(it.heading().sent_ms).saturating_add(EXPIRE_MS + RENEW_MS),
+            );
             // Another relay may have ended it, by a lull among the readings that are lacking.
             let may_be_ended = common.gap_ms > Some(it.reading.time_ms) && !at.is_upheld;
             (is_due && !common.warning(settings).is_some_and(|common| common.is(it)))
                 || is_due_by_the_clock
+                || lasts_too_long
                 || may_be_ended
                 || it.settings != settings.digest()
         };
@@ -302,6 +341,15 @@ fn severity(stage: Option<&Stage>) -> Option<Severity> {
     stage.map(|it| it.severity)
 }
 
+/// Whether this stage says no more than the warning. Among equally severe stages, the warning's may have been moved
+/// or renamed.
+fn covers(warning: &Alert, stage: Option<&Stage>, settings: &Settings, at: Moment) -> bool {
+    let (place, own) = (&settings.place, warning.stage.as_ref());
+    let namesake = place.stages.iter().find(|it| own.is_some_and(|own| own.name == it.name));
+    let highest = height(namesake.or(warning.stage_on(place, at.datum_from).as_ref()));
+    binds(warning, settings) && (severity(stage), height(stage)) <= (severity(own), highest)
+}
+
 /// A test or an exercise ends no real warning.
 fn may_name(heading: &Heading, settings: &Settings) -> bool {
     heading.status != Actual || settings.issuer.status == Actual
@@ -340,13 +388,11 @@ fn outranks(
     stage: Option<&Stage>,
     at: Moment,
 ) -> bool {
-    let hysteresis_mm = warning.hysteresis_mm.max(settings.place.hysteresis_mm);
     !is_by(warning, settings)
         && binds(warning, settings)
         && warning.is_unexpired(at.now_ms)
         && severity(stage) < severity(warning.stage.as_ref())
-        && warning.reading.epoch >= at.datum_from
-        && warning.stage.iter().all(|it| is_still_at(it, hysteresis_mm, latest))
+        && !warning.is_over_at(latest, &settings.place, at.datum_from)
 }
 
 /// Newest first.

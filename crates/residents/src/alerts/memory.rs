@@ -17,7 +17,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::peers::Heard;
-use super::{Given, Settings, saved};
+use super::{Given, Settings, Start, saved};
 use crate::Reach;
 use crate::notices::Outbox;
 
@@ -33,6 +33,8 @@ pub struct AlertMemory {
     outboxes: Arc<Mutex<BTreeMap<ReachId, watch::Sender<Outbox>>>>,
     /// What each peer last said, by its address.
     heard: Arc<Mutex<BTreeMap<ReachId, BTreeMap<String, Heard>>>>,
+    /// Until each reach's first watcher has taken it.
+    starts: Arc<Mutex<BTreeMap<ReachId, Start>>>,
     /// The files that could not be read. Nothing is written over them until they have been.
     unread: Arc<Mutex<BTreeSet<PathBuf>>>,
     /// One file is written at a time. So a stalled disk holds one thread, and no write overtakes another.
@@ -43,8 +45,16 @@ impl AlertMemory {
     /// `dir` must outlast the archives: nobody else may know the name of a warning that this relay
     /// has given.
     pub fn new(dir: &Path) -> Self {
-        let (given, outboxes, heard, unread, turn) = Default::default();
-        Self { dir: dir.into(), given, outboxes, heard, unread, turn }
+        let (given, outboxes, heard, starts, unread, turn) = Default::default();
+        Self { dir: dir.into(), given, outboxes, heard, starts, unread, turn }
+    }
+
+    pub fn note_the_start(&self, reach: ReachId, start: Start) {
+        lock(&self.starts).insert(reach, start);
+    }
+
+    pub(super) fn take_the_start(&self, reach: ReachId) -> Option<Start> {
+        lock(&self.starts).remove(&reach)
     }
 
     pub fn has_a_message(&self, reach: ReachId, now_ms: u64) -> bool {

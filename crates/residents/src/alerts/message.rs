@@ -5,15 +5,15 @@
 //! The hash leaves out the reading's signature, since relays may hold different ones that are all valid.
 
 use askama::Template;
-use basin_api::wire::Verdict;
 use basin_api::wire::text::Text;
-use basin_reading::{Epoch, ReachId};
+use basin_api::wire::{DatumName, Verdict};
+use basin_reading::{Datum, Epoch, ReachId};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use uuid::Uuid;
 
 use super::wording::{Wording, fill};
-use crate::course::height;
+use crate::course::{height, is_still_at};
 use crate::evidence::Evidence;
 use crate::{AlertStatus, Issuer, Place, Severity, Stage, words};
 
@@ -101,6 +101,29 @@ impl Alert {
     pub fn is_unexpired(&self, now_ms: u64) -> bool {
         self.heading().expires_ms.is_some_and(|it| now_ms < it)
     }
+
+    /// Its stage on the place's datum, which begins with that epoch. `None` also if nothing says where that lies.
+    pub fn stage_on(&self, place: &Place, datum_from: Epoch) -> Option<Stage> {
+        let stage = self.stage.as_ref()?;
+        if self.reading.epoch >= datum_from {
+            return Some(stage.clone());
+        }
+        let datum = self.reading.datum.and_then(|it| Datum::try_from(it.to_string()).ok());
+        place.carry(stage, datum.as_ref())
+    }
+
+    /// Whether this reading proves the river below the warning's stage, whatever has been edited since. Nothing else
+    /// ends a warning by former settings before its time, in the feed or at the agency.
+    pub fn is_over_at(&self, reading: Evidence, place: &Place, datum_from: Epoch) -> bool {
+        let stage = if reading.epoch >= datum_from {
+            self.stage_on(place, datum_from)
+        } else {
+            let is_comparable = DatumName::are_same(self.reading.datum, reading.datum);
+            self.stage.clone().filter(|_| is_comparable)
+        };
+        let hysteresis_mm = self.hysteresis_mm.max(place.hysteresis_mm);
+        stage.is_some_and(|it| !is_still_at(&it, hysteresis_mm, reading))
+    }
 }
 
 /// When a message is written.
@@ -128,7 +151,8 @@ pub struct Settings {
 impl Settings {
     /// A change to what only the page shows, or to another datum's stages, must not give a warning again.
     pub fn new(title: &str, issuer: Issuer, place: &Place) -> Self {
-        let place = Place { river: None, usual_mm: None, ..place.with_only(place.own_stages()) };
+        let (other_datums, own) = (place.other_datums.clone(), place.with_only(place.own_stages()));
+        let place = Place { river: None, usual_mm: None, other_datums, ..own };
         Self { title: title.into(), issuer, place }
     }
 

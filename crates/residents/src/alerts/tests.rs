@@ -1,11 +1,13 @@
 //! What a consumer of the feed is left with, whatever relays have lost or been set to.
 
 mod brackets;
+mod dates;
 mod datum;
 mod edits;
 mod language;
 mod late;
 mod notices;
+mod others;
 mod random;
 mod random_edits;
 mod served;
@@ -19,7 +21,7 @@ use basin_archive::Archive;
 use basin_reading::{Epoch, Member, NodeKey, Outcome, ReachId, Roster, Schedule, Signature};
 use tempfile::TempDir;
 
-use super::{Given, Settings, Watcher};
+use super::{Given, Loading, Settings, Start, Watcher};
 use crate::Config;
 
 const EXAMPLE: &str = include_str!("../../../../examples/residents.toml");
@@ -80,7 +82,8 @@ impl Relay {
         let dir = TempDir::new().unwrap();
         let archive = Archive::open(&dir.path().join("r07"), ReachId(7), schedule).unwrap();
         archive.expect_key(schedule.epoch_at(time_ms(0)));
-        let watcher = Watcher::new(settings(EXAMPLE), archive.clone(), Given::default(), 0);
+        let at = Loading::new(&archive, 0, None);
+        let watcher = Watcher::new(settings(EXAMPLE), archive.clone(), Given::default(), at);
         Self { dir, archive, watcher, uptime_ms: 0 }
     }
 
@@ -97,7 +100,8 @@ impl Relay {
     }
 
     fn start_with(&mut self, given: Given, config: &str, minute: u64) {
-        self.watcher = Watcher::new(settings(config), self.archive.clone(), given, time_ms(minute));
+        let at = Loading::new(&self.archive, time_ms(minute), None);
+        self.watcher = Watcher::new(settings(config), self.archive.clone(), given, at);
         self.uptime_ms = 0;
     }
 

@@ -8,6 +8,7 @@ use basin_archive::{Archive, Gains, RECENT_REPORT_EPOCHS};
 use basin_reading::Epoch;
 
 use super::common::{Change, Common, LOOK_BACK_EPOCHS, outcomes};
+use super::dating::Loading;
 use super::given::{Given, Moment};
 use super::message::{EXPIRE_MS, Settings};
 use super::past::{first_epoch_from, walk_the_past};
@@ -47,6 +48,8 @@ pub struct Watcher {
     bracket: Option<Evidence>,
     /// Its sources pass reports on, so those that it lacks are worth waiting for.
     hears_reports: bool,
+    /// The witnesses have told it the time.
+    knows_the_time: bool,
     // These four are by the uptime, which no step of the clock disturbs.
     waiting_since_ms: Option<u64>,
     derived_ms: u64,
@@ -55,8 +58,8 @@ pub struct Watcher {
 }
 
 impl Watcher {
-    pub fn new(settings: Settings, archive: Archive, mut given: Given, clock_ms: u64) -> Self {
-        given.configure(&settings, clock_ms);
+    pub fn new(settings: Settings, archive: Archive, mut given: Given, at: Loading) -> Self {
+        given.configure(&settings, at);
         let (common, waiting_since_ms) = (None, None);
         Self {
             given,
@@ -76,22 +79,24 @@ impl Watcher {
             counted_ms: None,
             bracket: None,
             hears_reports: false,
+            knows_the_time: false,
         }
     }
 
-    /// Has it tell the agency too. Settings that are new to the ledger bear on no reading that is here already.
-    pub fn tell(&mut self, subject: Subject, ledger: Ledger, now_ms: u64) {
-        let newest = self.archive.newest(0..=Epoch::MAX);
-        let now_ms = now_ms.max(newest.map_or(0, |it| self.archive.schedule().tick_ms(it) + 1));
+    /// Has it tell the agency too.
+    pub fn tell(&mut self, subject: Subject, ledger: Ledger, at: Loading) {
         let edition = Edition::new(&self.settings, &subject.place);
-        self.teller = Some(Teller::new(subject, edition, ledger, &self.given, now_ms));
+        self.teller = Some(Teller::new(subject, edition, ledger, &self.given, at));
     }
 
-    /// Takes the time of its start by the witnesses' word, since a slow clock dates an edit before the absence.
-    pub fn confirm_the_start(&mut self, start_ms: u64) {
-        if self.teller.as_mut().is_some_and(|it| it.confirm_the_date(start_ms)) {
+    /// Takes the time of its start as it is now known, since a slow clock dates an edit before the absence.
+    /// Returns whether `given` has changed.
+    pub fn date_the_start(&mut self, start_ms: u64, is_confirmed: bool) -> bool {
+        self.knows_the_time = is_confirmed;
+        if self.teller.as_mut().is_some_and(|it| it.correct_the_date(start_ms, is_confirmed)) {
             self.common = None;
         }
+        self.given.correct_the_date(start_ms, is_confirmed)
     }
 
     /// The first epoch that the present settings judge for the agency, on the present datum.
@@ -155,12 +160,14 @@ impl Watcher {
         self.note_late_evidence(&gains);
         let latest = self.newest_evidence(&gains, clock_ms, uptime_ms);
         // A fresh reading bears the clock out. So settings that are dated later were loaded under a wrong one.
-        if let Some((teller, latest)) = self.teller.as_mut().zip(latest)
-            && latest.time_ms.abs_diff(clock_ms) < stale_after_ms(&self.archive)
-            && teller
-                .redate_to(clock_ms.max(latest.time_ms) + stale_after_ms(&self.archive), clock_ms)
-        {
-            self.common = None;
+        let (stale_ms, is_confirmed) = (stale_after_ms(&self.archive), self.knows_the_time);
+        if let Some(latest) = latest.filter(|it| it.time_ms.abs_diff(clock_ms) < stale_ms) {
+            let bound_ms = clock_ms.max(latest.time_ms) + stale_ms;
+            self.given.redate_to(bound_ms, clock_ms, is_confirmed);
+            if self.teller.as_mut().is_some_and(|it| it.redate_to(bound_ms, clock_ms, is_confirmed))
+            {
+                self.common = None;
+            }
         }
         self.judge(latest, clock_ms, uptime_ms);
         if let Some(teller) = &mut self.teller {
@@ -203,6 +210,7 @@ impl Watcher {
         let mut at = Moment {
             now_ms,
             clock_ms,
+            at_most_ms: now_ms.max(clock_ms),
             fresh_from_ms: now_ms.max(clock_ms).saturating_sub(stale_ms),
             datum_from: epochs.start,
             is_upheld: given.is_upheld_by(&self.peers),

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::AlertStatus::Actual;
 use crate::alerts::{Alert, Change, EXPIRE_MS, Given, Settings};
-use crate::course::{is_calm, is_still_at};
+use crate::course::is_calm;
 use crate::evidence::Evidence;
 
 /// What the feed goes by now.
@@ -32,13 +32,8 @@ struct Warning {
 
 impl Warning {
     fn stands(&self, Present { settings, latest, datum_from, now_ms, .. }: Present) -> bool {
-        let hysteresis_mm = self.alert.hysteresis_mm.max(settings.place.hysteresis_mm);
-        let is_at_it = |reading| {
-            self.alert.stage.iter().all(|stage| is_still_at(stage, hysteresis_mm, reading))
-        };
         now_ms < self.until_ms.saturating_add(EXPIRE_MS)
-            && self.alert.reading.epoch >= datum_from
-            && latest.is_none_or(is_at_it)
+            && !latest.is_some_and(|it| self.alert.is_over_at(it, &settings.place, datum_from))
     }
 
     fn is_replaced_by(&self, other: &Alert, present: Present) -> bool {
@@ -81,6 +76,8 @@ impl FormerWarnings {
         self.warnings.retain(|it| [Actual, status].contains(&it.alert.heading().status));
         let own = || self.warnings.iter().filter(|it| it.alert.heading().status == status);
         let is_over = |reading: &Evidence| {
+            // The all clear is dated by its reading, which may be old.
+            let present = Present { now_ms: present.now_ms.min(reading.time_ms), ..present };
             own().next().is_some()
                 && own().all(|it| it.until_ms <= reading.time_ms && !it.stands(present))
                 && is_calm(&settings.place, *reading)

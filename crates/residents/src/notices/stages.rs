@@ -37,20 +37,10 @@ impl Turn {
     /// has been raised since stays as far below its namesake, and one that differs otherwise counts as never told.
     fn on(&self, place: &Place, stage: &Option<Stage>) -> Option<Stage> {
         let (stage, datum) = (stage.as_ref()?, self.datum.as_ref());
-        if Datum::are_same(datum, place.datum.as_ref()) {
-            return Some(stage.clone());
-        }
         let stated = place.other_datums.iter().find(|it| Datum::are_same(it.datum.as_ref(), datum));
-        let namesake = named(place, stage)?;
-        let Some(stated) = stated.filter(|it| !it.stages.contains(stage)) else {
-            return Some(namesake.clone());
-        };
-        let is_raised = |it: &&Stage| it.name == stage.name && it.level_mm > stage.level_mm;
-        let raise_mm = stated.stages.iter().find(is_raised)?.level_mm.abs_diff(stage.level_mm);
-        Some(Stage {
-            level_mm: namesake.level_mm.saturating_sub_unsigned(raise_mm),
-            ..stage.clone()
-        })
+        let is_kept =
+            |it: &Stage| it == stage || (it.name == stage.name && it.level_mm > stage.level_mm);
+        place.carry(stage, datum).filter(|_| stated.is_none_or(|it| it.stages.iter().any(is_kept)))
     }
 }
 

@@ -11,10 +11,10 @@ use super::editions::{Edition, Editions};
 use super::former::{FormerWarnings, Present};
 use super::notice::{Kind, Notice, Subject};
 use super::stages::Turns;
-use crate::alerts::{Alert, Change, EXPIRE_MS, Given, RENEW_MS};
+use crate::alerts::{Alert, Change, Doubt, EXPIRE_MS, Given, Loading, RENEW_MS, Settings};
 use crate::course::height;
 use crate::evidence::Evidence;
-use crate::{AlertStatus, Place};
+use crate::{AlertStatus, Issuer, Place};
 
 /// Evidence that comes so late still causes notices.
 const REMEMBERED_MS: u64 = 14 * 86_400_000;
@@ -36,6 +36,8 @@ pub struct Ledger {
     /// It holds all that was told of the readings from this time on, so late evidence can take `judged_ms` back here.
     kept_from_ms: Option<u64>,
     editions: Editions,
+    /// Of the date of the last edition.
+    doubt: Doubt,
     /// The feed had other settings until this time, which are older than the ledger and so among no editions.
     unknown_until_ms: u64,
     /// Only data format 10 has this: the name of the duty officer's stage that stands.
@@ -55,8 +57,6 @@ pub struct Teller {
     ledger: Ledger,
     /// The subject's settings came into force at this time.
     since_ms: u64,
-    /// That time is by this start's clock, which the witnesses have yet to bear out.
-    is_provisional: bool,
     /// The last reading before that, if it has just been shown one.
     opening: Option<Evidence>,
     news: Vec<Notice>,
@@ -72,26 +72,17 @@ impl Teller {
         edition: Edition,
         mut ledger: Ledger,
         given: &Given,
-        now_ms: u64,
+        at: Loading,
     ) -> Self {
         if ledger.editions.is_empty() {
-            ledger.take_over_format_10(&subject, now_ms);
+            ledger.take_over_format_10(&subject, at.clock_ms);
             ledger.unknown_until_ms = given.since_ms();
         }
         let before_ms = ledger.editions.since_ms();
-        ledger.editions.load(edition, now_ms);
+        ledger.editions.load(edition, at.edited_ms);
         let (since_ms, news) = (ledger.editions.since_ms(), Vec::new());
-        let (is_provisional, opening) = (since_ms != before_ms, None);
-        Self {
-            subject,
-            ledger,
-            since_ms,
-            is_provisional,
-            opening,
-            news,
-            heard_ms: None,
-            looked: None,
-        }
+        ledger.doubt.renew(since_ms != before_ms, since_ms, at);
+        Self { subject, ledger, since_ms, opening: None, news, heard_ms: None, looked: None }
     }
 
     pub fn editions(&self) -> &Editions {
@@ -99,8 +90,9 @@ impl Teller {
     }
 
     /// If the settings are dated after `bound_ms`, it takes them for loaded now. Returns whether they were.
-    pub fn redate_to(&mut self, bound_ms: u64, now_ms: u64) -> bool {
-        let is_ahead = self.since_ms > bound_ms;
+    /// A clock that no witness has confirmed moves no date that they have.
+    pub fn redate_to(&mut self, bound_ms: u64, now_ms: u64, is_confirmed: bool) -> bool {
+        let is_ahead = self.since_ms > bound_ms && (is_confirmed || self.ledger.doubt.is_open());
         if is_ahead {
             self.ledger.editions.redate_to(now_ms);
             self.ledger.duty.redate_to(now_ms);
@@ -109,14 +101,13 @@ impl Teller {
         is_ahead
     }
 
-    /// Takes the true time of its start. Returns whether a slow clock had dated new settings before it.
-    pub fn confirm_the_date(&mut self, start_ms: u64) -> bool {
-        let is_behind = std::mem::take(&mut self.is_provisional) && self.since_ms < start_ms;
-        if is_behind {
-            self.ledger.editions.postdate_the_last(start_ms);
-            self.since_ms = start_ms;
-        }
-        is_behind
+    /// Takes the time of this start, as it is now known. Returns whether a slow clock had dated new settings too early.
+    pub fn correct_the_date(&mut self, start_ms: u64, is_confirmed: bool) -> bool {
+        let date_ms = self.ledger.doubt.correct(self.since_ms, start_ms, is_confirmed);
+        let Some(date_ms) = date_ms else { return false };
+        self.ledger.editions.postdate_the_last(date_ms);
+        self.since_ms = date_ms;
+        true
     }
 
     pub fn ledger(&self) -> &Ledger {
@@ -266,6 +257,28 @@ impl Ledger {
     /// Whether it is a warning by former settings that no later message has replaced.
     pub fn still_stands(&self, notice: &Notice) -> bool {
         self.standing.contains(&notice.id)
+    }
+
+    /// Data format 10 saved no editions. If the settings have been edited since, the stages that were last in force
+    /// make the first, provided that the feed's digest bears them out.
+    pub fn with_former_stages(
+        self,
+        former: &Place,
+        present: &Settings,
+        given: &Given,
+        at: Loading,
+    ) -> Self {
+        if self.has_editions() || given.is_by(present) {
+            return self;
+        }
+        let [public, place] = former.public_and_duty();
+        let by = |status| {
+            Settings::new(&present.title, Issuer { status, ..present.issuer.clone() }, &public)
+        };
+        let candidates = [AlertStatus::Actual, AlertStatus::Exercise, AlertStatus::Test].map(by);
+        let Some(settings) = candidates.iter().find(|it| given.is_by(it)) else { return self };
+        let (edition, status) = (Edition::new(settings, &place), settings.issuer.status);
+        Teller::new(Subject { place, status }, edition, self, given, at).ledger
     }
 
     /// That release looked back for 90 minutes at most, so its `judged_ms` may be far behind what it has told.

@@ -127,3 +127,35 @@ fn a_peers_warning_does_not_make_a_lower_datum_pass_for_a_fall() {
     relay.watcher.peers[0].note(peer.watcher.given.told());
     assert_eq!(Consumer::default().poll(&mut relay, 21), [MAJOR]);
 }
+
+/// States the stages on the new datum too.
+fn on_both(config: &str) -> String {
+    let stages = settings(config).place.stages;
+    let converted = Vec::from_iter(stages.iter().map(|it| it.level_mm + ZERO_MM));
+    config.replace(
+        "hysteresis_mm",
+        &format!("datums.NAVD88.stages_mm = {converted:?}\nhysteresis_mm"),
+    )
+}
+
+#[test]
+fn a_warning_of_an_edited_stage_stands_on_a_new_datum_until_the_river_falls() {
+    let public = notices::config().replace("notify_only = true", "notify_only = false");
+    let raised = public.replace("level_mm = 6000", "level_mm = 6600");
+    for edited in [raised.clone(), raised.replace("Major flood", "Great flood")] {
+        let mut agency = notices::Agency::with(&on_both(&public));
+        let (roster, mut consumer) = (calibrate(&agency.relay), Consumer::default());
+        agency.flow(0..15, MAJOR_MM);
+        agency.settings = on_both(&edited);
+        agency.restart(15);
+        agency.flow(15..20, MAJOR_MM);
+        agency.datum = roster.annex.datum;
+        agency.restart(20);
+        for (minute, level_mm) in (20..).zip([6550, 5950, 5850]) {
+            agency.relay.learn(minute..minute + 1, ZERO_MM + level_mm);
+            let standing = consumer.poll(&mut agency.relay, minute);
+            assert_eq!(standing.contains(&MAJOR), level_mm > 5900, "{level_mm}");
+        }
+        assert!(consumer.messages.values().all(|it| !it.contains("stage of 418.60")));
+    }
+}

@@ -35,7 +35,7 @@ impl Agency {
     }
 
     /// As a relay chooses the stages.
-    fn place(&self) -> crate::Place {
+    pub fn place(&self) -> crate::Place {
         let place = Config::parse(&self.settings).unwrap().place(ReachId(7));
         let stated = place.stages_by_datum();
         let chosen = self.datum.as_ref().and_then(|it| stated.on(Some(it)));
@@ -59,14 +59,25 @@ impl Agency {
     }
 
     pub fn reload(&mut self, minute: u64) {
+        self.start(minute, None);
+    }
+
+    pub fn start(&mut self, minute: u64, start: Option<Start>) {
         let (usual, [place, _]) = (settings(&self.settings), self.place().public_and_duty());
         let (settings, relay) =
             (Settings::new(&usual.title, usual.issuer, &place), &mut self.relay);
         let given = relay.watcher.given.clone();
-        relay.watcher = Watcher::new(settings, relay.archive.clone(), given, time_ms(minute));
+        let (at, mut ledger) = (
+            Loading::new(&relay.archive, time_ms(minute), start.as_ref()),
+            self.outbox.ledger.clone(),
+        );
+        if let Some(former) = start.and_then(|it| it.former) {
+            ledger = ledger.with_former_stages(&former, &settings, &given, at);
+        }
+        relay.watcher = Watcher::new(settings, relay.archive.clone(), given, at);
         relay.uptime_ms = 0;
         let subject = self.subject();
-        self.relay.watcher.tell(subject, self.outbox.ledger.clone(), time_ms(minute));
+        self.relay.watcher.tell(subject, ledger, at);
     }
 
     pub fn restart(&mut self, minute: u64) {

@@ -1,4 +1,4 @@
-//! Random rivers, with random edits of the stages, a change of datum, and times in which the relay is down.
+//! Random rivers, with random edits of the stages, a change of datum, slow clocks, and times in which the relay is down.
 
 use std::collections::BTreeSet;
 
@@ -6,8 +6,11 @@ use super::datum::ZERO_MM;
 use super::notices::Agency;
 use super::random::{Dice, reading_ms};
 use super::*;
+use crate::AlertStatus;
 use crate::notices::notice::{Kind, Notice};
 
+/// Rivers that have shown what the first hundred do not.
+const FOUND_BUGS: [u64; 1] = [508];
 const MINUTES: u64 = 150;
 const HYSTERESIS_MM: i32 = 100;
 const RIVER_MM: [i32; 10] = [1000, 1000, 1000, 2500, 3950, 4500, 5500, 5950, 6500, 8500];
@@ -80,6 +83,8 @@ struct Record {
     told: Vec<Notice>,
     /// The identifiers of the feed's messages.
     published: BTreeSet<String>,
+    /// The minute in which each notice was posted.
+    posted: Vec<u64>,
 }
 
 fn minute_of(notice: &Notice) -> u64 {
@@ -87,7 +92,17 @@ fn minute_of(notice: &Notice) -> u64 {
     (notice.cap.as_deref().map_or_else(of_stage, reading_ms) - time_ms(0)) / 60_000
 }
 
-fn play(dice: &mut Dice) -> Record {
+/// The relay starts with its clock an hour slow and hears nobody, perhaps twice.
+fn start_with_a_slow_clock(agency: &mut Agency, clock: &mut Dice, minute: u64, copied: u64) {
+    let slow = minute.saturating_sub(60).max(copied - 1);
+    for _ in 0..clock.pick(&[1, 2]) {
+        agency.restart(slow);
+        agency.relay.watcher.date_the_start(time_ms(slow), false);
+        agency.outbox.note_news(agency.relay.watcher.teller.as_mut().unwrap());
+    }
+}
+
+fn play(dice: &mut Dice, clock: &mut Dice) -> Record {
     let mut record = Record { edits: vec![Edit::random(dice, 0)], ..Record::default() };
     let mut agency = Agency::with(&record.edits[0].config());
     let (datum_from, restlessness) = (dice.pick(&[20, 60, 100, 999]), dice.pick(&[10, 30]));
@@ -119,9 +134,13 @@ fn play(dice: &mut Dice) -> Record {
             agency.settings = record.edits.last().unwrap().config();
         }
         agency.datum = roster.annex.datum.clone().filter(|_| minute >= datum_from);
-        if is_edited || was_down || minute == datum_from {
+        if was_down && clock.percent(40) {
+            start_with_a_slow_clock(&mut agency, clock, minute, copied);
+        } else if is_edited || was_down || minute == datum_from {
             agency.restart(minute);
         }
+        let start_ms = time_ms(minute) - agency.relay.uptime_ms;
+        agency.relay.watcher.date_the_start(start_ms, true);
         // The epochs that it has missed may come after the newest.
         if was_down && dice.percent(50) {
             copy(&agency, minute..minute + 1);
@@ -134,11 +153,50 @@ fn play(dice: &mut Dice) -> Record {
         record.published.extend(feed.map(|it| element(&it.xml, "identifier").to_owned()));
         let is_of_a_stage = |it: &Notice| matches!(it.kind, Kind::Alert | Kind::Stage);
         record.told.extend(agency.take().into_iter().filter(is_of_a_stage));
+        record.posted.resize(record.told.len(), minute);
     }
     record
 }
 
+fn mark_mm(notice: &Notice) -> Option<i32> {
+    notice.text.rsplit_once("Mark ")?.1.trim_end_matches('.').parse().ok()
+}
+
 impl Record {
+    /// The real warning that this all clear ends, though it has not expired, no higher one has replaced it, and the
+    /// river has stayed at its stage.
+    fn ended_too_soon(&self, at: usize) -> Option<&Notice> {
+        let all_clear = &self.told[at];
+        let cap = all_clear.cap.as_deref().filter(|_| all_clear.stage.is_none())?;
+        let is_real = |it: &&Notice| it.kind == Kind::Alert && it.status == AlertStatus::Actual;
+        let real = || self.told.iter().filter(is_real);
+        real().find(|warning| {
+            let (Some(xml), Some(mm)) = (&warning.cap, mark_mm(warning)) else { return false };
+            let mut minutes = minute_of(warning)..=minute_of(all_clear);
+            element(cap, "references").contains(&full_name(xml))
+                && time_of(xml, "expires") > time_ms(self.posted[at] + 1)
+                && !real().any(|it| mark_mm(it) > Some(mm) && minutes.contains(&minute_of(it)))
+                && minutes.all(|it| self.river_mm[it as usize] >= mm - HYSTERESIS_MM)
+        })
+    }
+
+    /// Whether the river has reached this stage of the feed since the settings of that minute were loaded, or an
+    /// earlier warning was as grave.
+    fn is_grounded(&self, at: usize) -> bool {
+        let (notice, minute) = (&self.told[at], self.posted[at]);
+        let Some(level_mm) = mark_mm(notice) else { return true };
+        let since = self.in_force(minute).minute.saturating_sub(1);
+        let covers = |it: &Notice| {
+            it.kind == Kind::Alert
+                && it.severity >= notice.severity
+                && (it.severity > notice.severity
+                    || it.stage >= notice.stage
+                    || mark_mm(it) >= Some(level_mm))
+        };
+        (since..=minute).any(|it| self.river_mm[it as usize] >= level_mm)
+            || self.told[..at].iter().filter(|it| self.published.contains(&it.id)).any(covers)
+    }
+
     fn in_force(&self, minute: u64) -> &Edit {
         self.edits.iter().rfind(|it| it.minute <= minute).unwrap()
     }
@@ -172,13 +230,22 @@ impl Record {
 #[test]
 fn each_epoch_is_told_by_the_settings_of_its_time_whatever_is_edited() {
     let mut faults = Vec::new();
-    for seed in 0..std::env::var("BASIN_RIVERS").map_or(100, |it| it.parse().unwrap()) {
-        let (record, mut ids) = (play(&mut Dice::new(seed)), BTreeSet::new());
+    let rivers = std::env::var("BASIN_RIVERS").map_or(100, |it| it.parse().unwrap());
+    for seed in (0..rivers).chain(FOUND_BUGS) {
+        let (record, mut ids) =
+            (play(&mut Dice::new(seed), &mut Dice::new(!seed)), BTreeSet::new());
         for (minute, kind) in (1..MINUTES).flat_map(|it| [(it, Kind::Alert), (it, Kind::Stage)]) {
             let untold = record.untold(minute, kind);
             faults.extend(untold.map(|it| format!("river {seed}: untold at {minute}: {it:?}")));
         }
-        for notice in &record.told {
+        for (at, notice) in record.told.iter().enumerate() {
+            let minute = record.posted[at];
+            if let Some(warning) = record.ended_too_soon(at) {
+                faults.push(format!("river {seed}: ended at {minute}: {}", warning.text));
+            }
+            if record.published.contains(&notice.id) && !record.is_grounded(at) {
+                faults.push(format!("river {seed}: unreached at {minute}: {}", notice.text));
+            }
             if !ids.insert(&notice.id) {
                 faults.push(format!("river {seed}: twice: {}", notice.text));
             }

@@ -1,0 +1,28 @@
+# The feed and the notices share the date of an edit, and the end of a warning
+
+## The problem
+
+Bugs 2348, 2350 and 2460 to 2463 crossed an edit of the stages with a datum, a clock, an outage or an old disk. The feed and the notices each had a date of the edit, corrected by different rules. Three places each decided whether a former stage still stood, and only one could cross a datum.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| One list of editions for both | Not built. The feed judges by the present settings alone, so it needs only the last date. The list is saved with the notices, which a relay without `[notify]` lacks, and either file may be lost alone |
+| **One rule for the date, which both apply to their own copy** | Chosen: `alerts/dating.rs`. It says from when an edit applies, and how that follows a clock which is put right |
+| **One rule for the end of a former warning** | Chosen: `Alert::is_over_at` and `Place::carry` replace three tests |
+| Leave a warning on a former datum to expire | Only where no stage links the datums. Otherwise every all clear after a calibration in a flood would be up to 90 minutes late |
+| Date an edit by the file's time of modification | Not built. `cp -p` and `rsync -a` keep a time from before the absence, and the edit would hide a missed crest again. The inode's time of change cannot be set back |
+| Ask the peers for their editions after a restore | Not built. A lying peer could then choose the stages by which a relay tells the agency of the past |
+| Mark as superseded what only former settings make of the present level | Not built. A mistyped stage would then wake nobody for a real flood, which is bug 2342 |
+
+## The test
+
+`alerts/tests/random_edits.rs` now also starts the relay with a slow clock, once or twice, after 40% of its absences. It allows no all clear while the river has stayed at a warning's stage, and no stage in the feed that no reading has reached since the edit. It found bugs 2520 and 2521.
+
+## What it costs
+
+- An edit that is saved while the relay is down applies from then, and no longer from the start. A mistake in it so bears on the rest of the absence, as it would at a relay that had been reloaded.
+- If the file was saved under a slow clock that was put right before the start, the edit is dated too early by that error.
+- If `residents` is pointed at another, older file while the relay is down, that file judges the whole absence.
+- A stage that is renamed in the same edit that drops the old datum can delay the all clear by up to 90 minutes.
