@@ -291,8 +291,7 @@ impl Watcher {
         if let Some(teller) = teller {
             let overdue =
                 first_epoch_from(archive, teller.editions().since_ms().saturating_sub(stale_ms));
-            if teller.has_watched(latest.time_ms >= at.fresh_from_ms)
-                || overdue <= latest.epoch + 1
+            if overdue <= latest.epoch + 1
                 || archive.newest_gap(latest.epoch + 1..=overdue - 1).is_none()
             {
                 teller.judge_the_opening();

@@ -38,9 +38,6 @@ pub struct Ledger {
     editions: Editions,
     /// Of the date of the last edition.
     doubt: Doubt,
-    /// This process has had a fresh reading, so the epochs that it lacks since are an outage and no absence.
-    #[serde(skip)]
-    has_watched: bool,
     /// The feed had other settings until this time, which are older than the ledger and so among no editions.
     unknown_until_ms: u64,
     /// Only data format 10 has this: the name of the duty officer's stage that stands.
@@ -111,11 +108,6 @@ impl Teller {
         self.ledger.editions.postdate_the_last(date_ms);
         self.since_ms = date_ms;
         true
-    }
-
-    pub fn has_watched(&mut self, is_fresh: bool) -> bool {
-        self.ledger.has_watched |= is_fresh;
-        self.ledger.has_watched
     }
 
     pub fn ledger(&self) -> &Ledger {
