@@ -50,7 +50,7 @@ pub async fn hear_warnings(reach: Arc<Reach>, peer: String, alerts: AlertMemory)
     let id = reach.archive.reach();
     alerts.hear(id, &peer, &[]);
     loop {
-        if reach.archive.latest().is_some() {
+        if alerts.has_a_message(id, reach.archive.present_ms()) {
             let answer = ask(&reach.services.client, &peer, format!("/alerts/{id}/standing")).await;
             alerts.hear(id, &peer, &answer);
         }

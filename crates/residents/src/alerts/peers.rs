@@ -89,22 +89,6 @@ impl Given {
 
     pub fn end_peers_messages(&mut self, settings: &Settings, peers: &[Heard], at: Moment) {
         let has_heard = peers.iter().any(|it| !it.messages.is_empty());
-        if let Some(latest) = self.course.latest.filter(|it| it.time_ms >= at.fresh_from_ms)
-            && self.alerts.back().is_none_or(|it| !it.is_unexpired(at.now_ms))
-            && crate::course::is_calm(&settings.place, latest)
-        {
-            let is_over = |it: &&Told| {
-                it.stage_mm.is_some()
-                    && it.settings == settings.digest()
-                    && it.heading.epoch() < Some(latest.epoch)
-                    && it.heading.expires_ms > Some(at.now_ms)
-            };
-            let over = peers.iter().flat_map(|it| &it.messages).filter(is_over);
-            let owed = Vec::from_iter(over.map(|it| it.heading.clone()));
-            if !owed.is_empty() {
-                self.give(settings.write(at.dates(), latest, [None, None], owed), at);
-            }
-        }
         let Some(last) = self.alerts.back().filter(|_| has_heard) else { return };
         let (stage, digest, place) = (last.stage.as_ref(), settings.digest(), &settings.place);
         if last.is_warning() && last.settings != digest {
