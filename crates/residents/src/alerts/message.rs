@@ -173,7 +173,8 @@ impl Settings {
         let heading = Heading { name: self.digest(), sender, status, sent_ms, expires_ms };
         let site = public_url.as_deref().map(|it| it.trim_end_matches('/'));
         let mut draft = Draft { settings: self, heading, site, reading, before, stage, references };
-        let name = format!("{}-{}", reading.epoch, hex::encode(&hash(&draft.to_string())[..8]));
+        let name =
+            format!("{}-{}", reading.epoch, hex::encode(&hash(&draft.without_signature())[..8]));
         let entry_id = entry_id(&self.issuer, self.place.reach, &name);
         draft.heading.name = name;
         draft.finish(entry_id, self.digest())
@@ -220,6 +221,12 @@ impl Draft<'_> {
         let (begins_a_flood, stage) = (before.is_none() && stage.is_some(), stage.cloned());
         let document = Document { heading, entry_id, title, summary, xml, language };
         Alert { document, reading, stage, settings, hysteresis_mm, references, begins_a_flood }
+    }
+
+    fn without_signature(&self) -> String {
+        let text = self.to_string();
+        let Verdict::Signed { signature, .. } = self.reading.verdict else { return text };
+        text.replace(&signature.to_text(), "")
     }
 
     fn severity(&self) -> Severity {
