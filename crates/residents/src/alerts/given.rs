@@ -61,7 +61,7 @@ pub struct Moment {
 
 impl Moment {
     pub fn dates(self) -> Dates {
-        Dates { sent_ms: self.now_ms, clock_ms: self.now_ms }
+        Dates { sent_ms: self.now_ms, clock_ms: self.clock_ms }
     }
 }
 
@@ -239,6 +239,8 @@ impl Given {
         }
         let must_be_repeated = |it: &Alert| {
             let is_due = at.now_ms.abs_diff(it.heading().sent_ms) >= RENEW_MS;
+            let is_due_by_the_clock = at.now_ms < at.clock_ms
+                && !it.is_unexpired(at.clock_ms.saturating_add(EXPIRE_MS - RENEW_MS));
             // A fast clock has set its expiry, and has since been put right.
             let lasts_too_long = it.is_unexpired(
                 at.at_most_ms.max(it.heading().sent_ms).saturating_add(EXPIRE_MS + RENEW_MS),
@@ -246,6 +248,7 @@ impl Given {
             // Another relay may have ended it, by a lull among the readings that are lacking.
             let may_be_ended = common.gap_ms > Some(it.reading.time_ms) && !at.is_upheld;
             (is_due && !common.warning(settings).is_some_and(|common| common.is(it)))
+                || is_due_by_the_clock
                 || lasts_too_long
                 || may_be_ended
                 || it.settings != settings.digest()
