@@ -75,7 +75,10 @@ impl Scene {
         let heir = (&outgoing, &incoming.key);
         let blank = world.log().unwrap().blank_bequest();
         let bequest = blank.filled_in(&world.rosters, heir, &[&world.authority]);
-        Change::SwapCalibrated { outgoing, incoming, gauge: gauge.into(), bequest }
+        match world.rosters.is_dropped(&outgoing) {
+            true => Change::Reseat { outgoing, incoming, gauge: gauge.into(), bequest },
+            false => Change::SwapCalibrated { outgoing, incoming, gauge: gauge.into(), bequest },
+        }
     }
 
     /// The stations of the newest roster's seats that are lost or vacated.
@@ -230,12 +233,32 @@ impl Scene {
         self.world.run_until(MINUTE_MS, |it| it.log().unwrap().orders.number == number)
     }
 
-    /// What the runbooks say: rebuild the empty seats, and calibrate the stations that have no table.
-    fn mend(&mut self) {
+    /// The newcomers to the seats of stations that were lost before they could deal to them.
+    fn left_without_a_share(&self) -> Vec<NodeId> {
+        let (world, oldest) = (&self.world, self.world.sharings()[0].keep());
+        let follows_the_lost = |id: &NodeId| {
+            let holder = world.rosters.holder_of(oldest, &world.node(*id).member.key);
+            let is_it =
+                |lost: &NodeId| holder.is_some_and(|it| it.1 == world.node(*lost).member.key);
+            !self.lost.contains(id) && self.lost.iter().any(is_it)
+        };
+        world.seated().into_iter().filter(follows_the_lost).collect()
+    }
+
+    /// What the runbooks say: rebuild the empty seats and the lost stations that a resize has dropped
+    /// before its sharing, and calibrate the stations that have no table. If that has failed, switch off
+    /// and rebuild the newcomers that got no share.
+    fn mend(&mut self, has_failed: bool) {
         let roster = Roster::clone(self.world.roster());
-        let empty = self.empty_seats();
+        let mut empty = self.empty_seats();
+        empty.extend(self.left_without_a_share().into_iter().filter(|_| has_failed));
         empty.iter().for_each(|id| self.world.crash(*id));
         let mut changes = Vec::from_iter(empty.iter().map(|id| self.rebuild(&roster, *id)));
+        let is_dropped =
+            |id: &NodeId| self.world.rosters.is_dropped(&self.world.node(*id).member.key);
+        let dropped = Vec::from_iter(self.lost.iter().copied().filter(is_dropped));
+        let reseats = dropped.into_iter().map(|id| self.rebuild(&roster, id));
+        changes.extend(reseats.filter(|it| it.bequest().is_some()));
         let living = self.world.seated().into_iter().filter(|id| !empty.contains(id));
         let keys = living.map(|id| self.world.node(id).member.key);
         let tables = keys.map(|it| (it, table(zero_mm(roster.annex.datum.as_ref())))).collect();
@@ -248,11 +271,11 @@ impl Scene {
     fn assert_signs_or_is_mended(&mut self) {
         self.cancel();
         // A step that was locked may take hold first, and outdate the first plan.
-        for _ in 0..2 {
+        for has_failed in [false, true] {
             if self.is_closing() || rebuilding::signs_within(&mut self.world, 20_000) {
                 return;
             }
-            self.mend();
+            self.mend(has_failed);
             rebuilding::signs_within(&mut self.world, 5 * MINUTE_MS);
         }
         let signs = self.is_closing() || rebuilding::signs_within(&mut self.world, 20_000);
