@@ -31,11 +31,14 @@ impl Review<'_> {
         steps.filter(follows).map(|(it, _)| it)
     }
 
-    /// The newcomers of the rebuilds that must follow this step, if it is a calibration.
-    pub(super) fn heirs_behind(&self, (step, index): (&Step, u8)) -> Vec<&Member> {
-        let rebuilds = self.steps_behind(index).filter(|it| it.change.bequest().is_some());
-        let heirs = rebuilds.flat_map(|it| it.change.new_stations());
-        step.change.calibration().map(|_| heirs.collect()).unwrap_or_default()
+    /// The rebuilds that must follow this step, if it is a calibration.
+    fn rebuilds_behind(&self, (step, index): (&Step, u8)) -> impl Iterator<Item = &Step> {
+        let is_a_calibration = step.change.calibration().is_some();
+        self.steps_behind(index).filter(move |it| is_a_calibration && it.change.bequest().is_some())
+    }
+
+    pub(super) fn heirs_behind(&self, step: (&Step, u8)) -> Vec<&Member> {
+        self.rebuilds_behind(step).flat_map(|it| it.change.new_stations()).collect()
     }
 
     /// When this step lapses, if it may wait for gauges and a closing must follow it. The reach then signs
@@ -69,13 +72,15 @@ impl Review<'_> {
 
     /// Enough stations of the next roster must have levels, and so must each newcomer. No later swap
     /// counts, since it may wait, lapse or be cancelled, and leave the reach dark. But a rebuild must not be
-    /// held up if it can make the reach sign, so its running heirs count.
+    /// held up if it can make the reach sign, so its running heirs count, unless their stations are still heard.
     pub(super) fn judge_gauges(
         &self,
         (step, index): (&Step, u8),
         next: &Roster,
     ) -> Result<(), Wait> {
-        let (running, absent): (Vec<_>, Vec<_>) = (self.heirs_behind((step, index)).into_iter())
+        let (running, absent): (Vec<_>, Vec<_>) = (self.rebuilds_behind((step, index)))
+            .filter(|it| self.log.heard_of_the_lost(self.rosters, it).is_empty())
+            .flat_map(|it| it.change.new_stations())
             .partition(|it| self.word_of(&it.key).is_some());
         let has_a_level = |it: &Member| self.word_of(&it.key).is_some_and(Ready::has_a_level);
         let able = next.stations.iter().filter(|it| !it.is_vacant());
