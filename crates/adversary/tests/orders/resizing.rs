@@ -3,6 +3,7 @@
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Link, Plan};
 use basin_protocol::orders::Wait;
+use basin_protocol::signing::Topic;
 use basin_reading::Page;
 
 use super::*;
@@ -121,4 +122,32 @@ fn o15_stations_that_drown_before_the_new_sharing_are_rebuilt_from_their_former_
     assert!(world.sharings().iter().all(|it| it.generation == 0));
     let steps = rebuilding::rebuild(&mut world, 1..5);
     rebuilding::assert_signs_again(&mut world, steps);
+}
+
+/// The growth is locked, and settled only long after its date. The last level of the old size is slow to be signed.
+#[test]
+fn o15_the_erasure_of_a_late_resize_waits_for_the_last_level_of_the_former_size() {
+    let mut world = World::signing(Plan::of(3, 5));
+    world.run_epochs(3);
+    lose_the_precommits_of_enactments(&mut world);
+    let growth = guarded(world.resize(&[], 4).0);
+    send(&mut world, vec![growth]);
+    world.run_epochs(36);
+    let lose_shares = |world: &mut World| {
+        world.lose(|_, it| {
+            matches!(it, Message::ToWitness(ToWitness::Signing(it)) if matches!(it.topic, Topic::Reading(_)))
+        });
+    };
+    lose_shares(&mut world);
+    let slow = world.run_epochs(1).start;
+    assert_eq!((world.generation(), world.level_mm(slow)), (0, None));
+    world.heal_network();
+    lose_shares(&mut world);
+    world.run_epochs(6);
+    assert_eq!(world.sharings().last().unwrap().generation, 1);
+
+    world.heal_network();
+    assert!(rebuilding::signs_within(&mut world, MINUTE_MS), "the reach has stopped");
+    assert!(world.level_mm(slow).is_some());
+    assert!(world.run_until(MINUTE_MS, has_one_sharing_of_the_newest_roster));
 }

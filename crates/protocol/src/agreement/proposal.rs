@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use basin_reading::Epoch;
+use basin_reading::{Epoch, Voucher};
 use serde::{Deserialize, Serialize};
 
 use super::{Grounds, Instance, Report};
@@ -50,6 +50,16 @@ impl Proposal {
     pub fn check(&self, rosters: &Rosters) -> Result<Option<Instance>, Offence> {
         let Some(instance) = self.instance(rosters) else { return Ok(None) };
         self.check_prevotes(&instance.roster).map(|()| Some(instance))
+    }
+
+    /// O15: the resize whose erasure ends the signing of this level, if there is one.
+    pub fn outdated_by<'a>(&self, rosters: &'a Rosters) -> Option<&'a KnownRoster> {
+        let roster = rosters.at(self.epoch);
+        let since_ms = (self.epoch - roster.from_epoch).saturating_mul(roster.schedule.period_ms);
+        (roster.is_a_resize()
+            && self.generation < roster.generation
+            && since_ms >= Voucher::LAPSE_MS)
+            .then_some(roster)
     }
 
     /// A7: whether it must stop the signing of another level. The keys of retired witnesses must not be

@@ -2,10 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use basin_reading::{Epoch, NodeKey, Outcome, Reading, Voucher};
+use basin_reading::{Epoch, NodeKey, Outcome, Reading};
 
 use super::{Station, is_signable};
-use crate::agreement::Proposal;
 use crate::challenge;
 use crate::consensus::FIRST_ROUND;
 use crate::history::Learned;
@@ -51,15 +50,8 @@ pub fn is_unanimous(view: View, permit: &Permit, told: &BTreeSet<NodeKey>) -> bo
 /// O15: whether the level rests on the reports of the roster before a resize, whose limit on liars has ended.
 /// R3 allows that roster until the next, and lying witnesses could use it for years.
 fn is_of_a_former_size(View { known, .. }: View, permit: &Permit) -> bool {
-    let Some(Proposal { epoch, generation, .. }) = permit.grounded().map(|it| &it.proposal) else {
-        return false;
-    };
-    let roster = known.rosters.at(*epoch);
-    let since_ms = (epoch - roster.from_epoch).saturating_mul(roster.schedule.period_ms);
-    roster.is_a_resize()
-        && *generation < roster.generation
-        && since_ms >= Voucher::LAPSE_MS
-        && known.log.erasure().is_some_and(|it| it.keep().generation >= roster.generation)
+    let size = permit.grounded().and_then(|it| it.proposal.outdated_by(&known.rosters));
+    size.zip(known.log.erasure()).is_some_and(|(size, it)| it.keep().generation >= size.generation)
 }
 
 impl Station {
