@@ -1,0 +1,20 @@
+# Bug 2623: a dam fills its own narrow link with vouchers that it gives up
+
+**Found by** an independent test of dams on slow links.
+
+**How it shows.** The reach has 30 stations. A dam with one source needs under 20 kbit/s. The links had a round trip of 100 ms, and a queue of 2 s.
+
+| Sources | Rate | The dam |
+|--:|--:|---|
+| 1 | 32 kbit/s | Fills the link, and has quality 4 for all of 100 s |
+| 1 | 64 kbit/s | Has quality 1 after 9 s |
+| 2 | 64 kbit/s | Fills the link, and has its first level after 46 s |
+| 1, narrowed after the start | 32 kbit/s | Has quality 1 until its next minute's question. It then shows 2 or 6 again and again, and skips 10 epochs in two minutes, a few of them in an earlier cut of 8 s |
+
+The dam of 0.3.0 does as the last row. That breaks P57 and P114.
+
+**Cause.** The voucher has 7.8 KB, and must come within the 2 s of [bug 2622](bug-2622-no-level-over-tls-and-a-satellite.md). `keep_asking` fetches it from every source each minute, and again half a second after each failure. The bytes of the abandoned answers delay the stream.
+
+**Fix.** None yet. To try: the same longer timeout. Also back off after a failure, and fetch a voucher only if the witnesses name another roster.
+
+**Test.** None. It takes a reach of 30 stations, and a link that drops packets beyond a rate.
