@@ -12,6 +12,7 @@
 | 128 kbit/s | Fails | Fails |
 
 **Cause.** A stretch has 200 KB. If it has not come after 3 s, `gather` asks all other servers for it, while the first is still sending. The answers share the link, and all reach `REQUEST_TIMEOUT`, which is 12 s however steadily the bytes come. No smaller stretch is tried.
+The 3 s of `survey` are as fixed. Over TLS and a round trip of 800 ms, one run ended with `no server of r01 answers with its key`. At 700 ms it passed.
 
 **Fix.** None yet. To try: count the patience and the timeout from the last byte that came, within a least rate, and ask the others a few at a time.
 
