@@ -12,6 +12,7 @@
 | 1, narrowed after the start | 32 kbit/s | Has quality 1 until its next minute's question. It then shows 2 or 6 again and again, and skips 10 epochs in two minutes, a few of them in an earlier cut of 8 s |
 
 The dam of 0.3.0 does as the last row. That breaks P57 and P114.
+A second source that gives 500 KB for every request also fills the link. At 128 kbit/s that delayed the first level by 7 to 17 s in two runs. In one of them it cost three epochs, also at 256 kbit/s.
 
 **Cause.** The voucher has 7.8 KB, and must come within the 2 s of [bug 2622](bug-2622-no-level-over-tls-and-a-satellite.md). `keep_asking` fetches it from every source each minute, and again half a second after each failure. The bytes of the abandoned answers delay the stream.
 
