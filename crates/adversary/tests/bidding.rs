@@ -144,3 +144,21 @@ fn a3_a_lying_witness_in_any_seat_soon_forces_no_second_turn() {
         world.assert_promises_kept();
     }
 }
+
+#[test]
+#[should_panic(expected = "the liar slows epoch after epoch")]
+fn known_issue_a_lying_witness_is_left_out_after_one_slow_epoch() {
+    const LIAR: NodeId = 8;
+    let mut world = World::signing(Plan::of(7, 5));
+    world.form_gang(&[0, 1, 2, LIAR], Strategy::Equivocate);
+    let second_turns = world.tap(|letter, message| match message {
+        Message::ToWitness(ToWitness::Choosing { step: Step::Bid(it), .. }) => {
+            (it.bid.turn > 1 && it.bid.author != 1 && letter.from != LIAR).then_some(it.bid.epoch)
+        }
+        _ => None,
+    });
+    let epochs = world.run_epochs(24);
+    let slow = BTreeSet::from_iter(second_turns.take()).len();
+    assert!(world.latencies(epochs).missed == 0 && slow <= 20, "{slow} epochs are slow");
+    assert!(slow <= 1, "the liar slows epoch after epoch");
+}

@@ -281,6 +281,17 @@ fn c4_among_four_an_epoch_that_one_has_locked_holds_nothing_up_and_is_missed_onc
     assert_missed(&world, epoch..epoch + 1);
 }
 
+#[test]
+#[should_panic(expected = "it stays undecided")]
+fn known_issue_an_epoch_that_one_of_four_has_locked_is_missed_beside_a_dead_witness() {
+    let (mut world, epoch) = lock_turns_up_late(4);
+    world.crash(5);
+    assert_signs_again_in_time(&mut world);
+    world.run_for_ms(SETTLED_MS);
+    assert_missed(&world, epoch + 1..epoch + 2);
+    assert_eq!(world.node(1).outcome(epoch), Some(Outcome::Missed), "it stays undecided");
+}
+
 /// The others have precommitted `undecided` when the lock reaches them. Had they taken it, none could swear.
 #[test]
 fn c5_a_lock_that_turns_up_amid_the_closing_leaves_no_blackout_undecided() {

@@ -3,6 +3,8 @@
 
 #[path = "cut_off/fast_clocks.rs"]
 mod fast_clocks;
+#[path = "cut_off/late_returns.rs"]
+mod late_returns;
 #[path = "cut_off/leavers.rs"]
 mod leavers;
 #[path = "cut_off/lost_records.rs"]

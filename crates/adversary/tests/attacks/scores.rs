@@ -1,6 +1,6 @@
 //! Lying stations must not stop the pages (K7).
 
-use basin_adversary::sim::{Lie, Plan, Role, World};
+use basin_adversary::sim::{Lie, NodeId, Plan, Role, World};
 use basin_protocol::log::{self, Post, Scores};
 use basin_protocol::machine::Ledger;
 use basin_protocol::statement::Signed;
@@ -48,4 +48,23 @@ fn k7_a_station_whose_swap_is_still_to_come_scores_the_page() {
     assert!(world.epoch() < scored && scored < from_epoch, "the swap misses its moment");
     world.run_epochs(12);
     assert_eq!(world.node(2).disk.page(last_epoch).unwrap().page.scorecard.opinions, 3);
+}
+
+/// Two of five stations are silent liars, and the scores of a third do not arrive.
+#[test]
+#[should_panic(expected = "the page repeats the last scores")]
+fn known_issue_a_page_has_new_scores_though_one_honest_station_gives_none() {
+    let is_flagged = |unheard: Option<NodeId>| {
+        let mut world = World::signing(Plan::of(5, 5));
+        take_over(&mut world, 0..2);
+        world.lose(move |letter, message| {
+            let Message::Log(log::Message::Post(post)) = message else { return false };
+            Some(letter.from) == unheard && matches!(*post, Post::Scores(_))
+        });
+        world.run_epochs(3 * Page::EPOCHS);
+        let page = world.history.pages.values().next_back().expect("the pages have stopped");
+        page.scorecard.flagged().count() == 2
+    };
+    assert!(is_flagged(None));
+    assert!(is_flagged(Some(2)), "the page repeats the last scores");
 }

@@ -159,3 +159,25 @@ fn p5_a_station_answers_for_no_epoch_but_the_open_one_and_the_last() {
         assert_eq!(answers.take().len(), expected, "{epoch} in {now}");
     }
 }
+
+/// Its word and the liars' are as many as a bracket takes, so a starting dam would take an old time.
+#[test]
+#[should_panic(expected = "it answers for an old epoch")]
+fn known_issue_a_station_with_a_slow_clock_answers_for_no_old_epoch() {
+    const SLOW_EPOCHS: u64 = 12;
+    let answers = |slow_ms: u64| {
+        let mut world = World::signing(Plan::of(5, 5));
+        world.run_epochs(SLOW_EPOCHS + 2);
+        world.set_clock(0, -(slow_ms as i64));
+        world.run_epochs(1);
+        let words = world.tap(|_, message| {
+            matches!(message, Message::Challenge(challenge::Message::Word(_))).then_some(())
+        });
+        let question = challenge::Message::AskWord(Nonce([1; 32]), world.epoch() - SLOW_EPOCHS);
+        world.inject(world.founding_witnesses()[0], 0, Message::Challenge(question).encode());
+        world.run_epochs(1);
+        !words.take().is_empty()
+    };
+    assert!(!answers(0));
+    assert!(!answers(SLOW_EPOCHS * 5000), "it answers for an old epoch");
+}

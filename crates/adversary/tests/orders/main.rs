@@ -9,6 +9,7 @@ mod crashes;
 mod days;
 mod drawn;
 mod heavy_losses;
+mod heirs_and_leavers;
 mod hidden_locks;
 mod hidden_rosters;
 mod leavers;

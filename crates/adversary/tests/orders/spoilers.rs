@@ -1,10 +1,14 @@
 //! What the witnesses tell the desk of a station that reports, and spoils signatures.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::Plan;
 use basin_protocol::health::{Cause, HealthReport};
 use basin_protocol::signing::Reply;
 use basin_protocol::statement::decode;
+use basin_protocol::wire::ToStation;
 
 use super::*;
 
@@ -90,4 +94,42 @@ fn no_honest_station_on_a_stalling_radio_is_found_to_give_no_shares() {
             assert!(findings.iter().all(|it| *it < 3), "{findings:?}");
         }
     }
+}
+
+/// A spot check has the number before that of the attempt which it copies.
+#[test]
+#[should_panic(expected = "the liar passes for sound")]
+fn known_issue_a_station_that_signs_only_in_spot_checks_is_found_out() {
+    const LIAR: NodeId = 6;
+    let mut world = World::signing(Plan::of(7, 5));
+    without_shares(&mut world, 7, 12);
+    let (mut attempts, mut checks) = (BTreeSet::new(), BTreeSet::new());
+    let passed = Rc::new(Cell::new(0));
+    let count = passed.clone();
+    world.lose(move |letter, message| match message {
+        Message::ToStation(ToStation::Signing { call, .. }) => {
+            if let Some(attempt) = call.attempt {
+                let name = (letter.from, call.topic, attempt.number);
+                let copied = (letter.from, call.topic, attempt.number.wrapping_add(1));
+                if attempts.insert(name) && attempts.contains(&copied) {
+                    checks.insert(name);
+                }
+            }
+            false
+        }
+        Message::ToWitness(ToWitness::Signing(Reply {
+            topic, share: Some((number, _)), ..
+        })) if letter.from == LIAR => {
+            let is_a_check = checks.contains(&(letter.to, topic, number));
+            count.set(count.get() + u32::from(is_a_check));
+            !is_a_check
+        }
+        _ => false,
+    });
+    world.restart(LIAR);
+    let first = world.epoch() + 1;
+    let findings = without_shares(&mut world, 7, 30);
+    assert!(passed.get() > 0 && findings[..LIAR] == [0; LIAR], "{findings:?}");
+    assert_eq!(world.latencies(first..world.epoch()).missed, 0);
+    assert!(findings[LIAR] >= 3, "the liar passes for sound");
 }

@@ -118,3 +118,15 @@ fn known_issue_a_reach_is_recovered_after_three_witnesses_identities_are_lost() 
     world.run_recovery(&[a, b, c]);
     assert_signs(&mut world);
 }
+
+#[test]
+#[should_panic(expected = "it stays undecided")]
+fn known_issue_an_epoch_that_was_open_at_a_recovery_gets_its_outcome() {
+    let (mut world, lost) = (World::signing(Plan::of(STATIONS, 5)), [7, 8]);
+    world.run_epochs(3);
+    lost.into_iter().for_each(|id| world.switch_off(id));
+    let open = world.run_epochs(3).end - 1;
+    world.run_recovery(&lost);
+    assert_history_is_whole(&mut world);
+    assert!(world.node(0).outcome(open).is_some(), "it stays undecided");
+}

@@ -16,6 +16,7 @@ mod following;
 mod handover;
 mod history;
 mod kept_reports;
+mod known_issues;
 mod nginx;
 mod panel;
 mod peers;

@@ -348,3 +348,22 @@ fn c5_a_lock_whose_copy_cannot_be_written_stops_the_reach() {
     assert!(format!("{:#}", store.sync().unwrap_err()).contains("identity.marks-*"));
     assert_eq!(witness.open(1).1.1, Some(vec![1]));
 }
+
+/// The drive has confirmed the second lock, and then gives the old bytes back. A power cut before that sync
+/// would leave the same log. No mark at all would be safe, since the witness would then ask the others.
+#[test]
+#[should_panic(expected = "an older mark is back")]
+fn known_issue_a_drive_that_drops_a_synced_mark_brings_back_no_older_one() {
+    let home = tempdir().unwrap();
+    let (mut store, _) = Witness::start(home.path()).open(1);
+    lock(&mut store, 1, 10);
+    let mut dropped = files(home.path());
+    lock(&mut store, 2, 10);
+    let is_data = |path: &PathBuf| path.starts_with(home.path().join("data"));
+    dropped.retain(|path, _| !is_data(path));
+    let mut beside_its_data = files(home.path());
+    beside_its_data.extend(dropped.clone());
+    assert_eq!(find(copy(&beside_its_data, home.path()).path(), 1).0["mark"], [2]);
+    let (_, mark) = find(copy(&dropped, home.path()).path(), 1);
+    assert_ne!(mark, Some(vec![1]), "an older mark is back");
+}
