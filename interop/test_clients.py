@@ -20,6 +20,7 @@ from playwright.sync_api import sync_playwright
 from support.basin import small_basin
 from support.cache import nginx
 from support.certificate import write_certificate
+from support.clock import Clock
 from support.dam import GOOD, run_dam
 from support.system import BASIN, ROOT, free_port, get, get_json, program, running, wait_for
 
@@ -228,6 +229,24 @@ def test_a_certificate_outside_its_dates_is_refused(tls):
     url, env = tls
     watch = subprocess.run([BASIN, "watch", url], env=env, capture_output=True, timeout=60)
     assert b"certificate" in watch.stderr
+
+
+class SourceLost(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=SourceLost, reason="TLS goes by the dam's own clock")
+def test_known_issue_a_dam_with_a_wrong_clock_keeps_its_https_source(basin, tls, tmp_path):
+    url, env = tls
+    key = basin.key_pem()
+    with Clock(tmp_path, -400 * 86_400).for_new_processes():
+        env = env | os.environ | {"SSL_CERT_FILE": env["SSL_CERT_FILE"]}
+    with run_dam(tmp_path / "secure", key, None, [url], env=env) as secure:
+        with run_dam(tmp_path / "plain", key, None, [basin.url("")], env=env) as plain:
+            heartbeat = plain.wait_until(quality=GOOD).heartbeat
+            wait_for("two more levels", lambda: plain.block().heartbeat >= heartbeat + 2)
+        if secure.block().quality != GOOD:
+            raise SourceLost
 
 
 def test_an_untrusted_certificate_is_refused_by_name(tls):

@@ -181,3 +181,19 @@ fn known_issue_a_station_with_a_slow_clock_answers_for_no_old_epoch() {
     assert!(!answers(0));
     assert!(!answers(SLOW_EPOCHS * 5000), "it answers for an old epoch");
 }
+
+/// A stranger challenges in every epoch, and a dam then starts.
+#[test]
+#[should_panic(expected = "the dam waits for the ration")]
+fn known_issue_a_stranger_delays_no_starting_dams_answer() {
+    let mut world = World::signing(Plan::of(5, 5));
+    for number in 0..5 * SAVED_ANSWERS + EPOCHS_PER_ANSWER {
+        world.challenge(1, Signers::Key, Some(Nonce([number as u8; 32])));
+        world.run_epochs(1);
+    }
+    let waits = [(); 2].map(|()| {
+        let asked_in = world.run_epochs(1).end;
+        ask(&mut world, 0, Signers::Key, 17).expect("no answer in 17 epochs").epoch - asked_in
+    });
+    assert!(waits.iter().all(|it| *it <= 1), "the dam waits for the ration: {waits:?}");
+}

@@ -106,3 +106,26 @@ fn c5_a_station_that_finds_a_reading_damaged_no_longer_says_that_it_remembers_th
     assert!(world.run_epochs(6).skip(3).all(|it| world.level_mm(it).is_some()));
     assert_eq!(BTreeSet::from_iter(answers.take()), [(0, true), (1, false)].into());
 }
+
+/// A restarted witness then counts the station among those that know of no reading of that epoch.
+#[test]
+#[should_panic(expected = "it says that it remembers")]
+fn known_issue_a_station_knows_of_a_reading_that_was_damaged_while_it_was_off() {
+    let mut world = World::signing(Plan::of(5, 5));
+    let (asker, epoch) = (world.ids(Role::Witness)[0], world.run_epochs(6).start + 3);
+    // It is asked before it can fetch the reading again.
+    world.lose(|letter, message| letter.to == 0 && !matches!(message, Message::Hello(_)));
+    restart_without(&mut world, 0, epoch);
+    let answers = world.tap(move |letter, message| match message {
+        Message::Welcome(it) if (letter.from, letter.to) == (0, asker) => {
+            Some(it.forgotten.has_any_of(Span::one(epoch)))
+        }
+        _ => None,
+    });
+    world.restart(asker);
+    assert!(world.run_epochs(6).skip(3).all(|it| world.level_mm(it).is_some()));
+    let answers = answers.take();
+    assert!(!answers.is_empty());
+    assert_eq!(world.node(0).outcome(epoch), None);
+    assert!(answers.into_iter().all(|has_forgotten| has_forgotten), "it says that it remembers");
+}

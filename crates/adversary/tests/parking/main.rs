@@ -265,3 +265,17 @@ fn l3_a_witness_that_was_emptied_in_a_flood_goes_on_seeing_it_while_it_serves_th
         assert!(world.outlook(witnesses[0]).is_in_flood, "the flood lapses after {epoch} epochs");
     }
 }
+
+#[test]
+#[should_panic(expected = "its dams have no bracket")]
+fn known_issue_a_parked_reach_gives_its_dams_a_bracket_between_its_turns() {
+    let (mut world, witnesses) = calm_world();
+    park(&mut world, &witnesses);
+    let parked = world.run_epochs(6);
+    let turn = wake(&mut world, &witnesses);
+    world.run_epochs(1);
+    let has_a_bracket =
+        |epoch| world.history.epochs.get(&epoch).is_some_and(|it| it.served_reports.len() >= 4);
+    assert!(has_a_bracket(turn));
+    assert!(parked.into_iter().all(has_a_bracket), "its dams have no bracket");
+}

@@ -263,6 +263,26 @@ fn o11_a_datum_changes_only_once_every_relay_has_its_stages_or_is_excused() {
     assert!(said.contains("It moves at 1 of 4 gauges, by -1000 to +0 mm"), "{said}");
 }
 
+/// Every gauge gets a table that reads 1 m less, in a list of its own. So the water at each stage reads 1 m less.
+#[test]
+#[should_panic(expected = "no list says that the stage has moved")]
+fn known_issue_tables_that_come_one_at_a_time_tell_where_the_stage_has_moved() {
+    let rig = Rig::signing("--reaches 1 --stations 3 --relays 1 --period-ms 1000 --delta-ms 60");
+    let stages = rig.get_json("relay1", "/v1/reaches/r01/stages").unwrap();
+    let stage_mm = stages["datums"][0]["stages"][0]["level_mm"].as_i64().unwrap();
+    let moved = format!("will read {} mm", stage_mm - 1000);
+    rig.write("t.csv", "raw_mm,level_mm\n1000,0\n2000,1000\n");
+    let said = |command: &str, stations: &[u8]| {
+        let rows = stations.iter().map(|it| format!("calibrate,r01-s0{it},t.csv\n"));
+        rig.write("list.csv", &format!("action,name,value\n{}", String::from_iter(rows)));
+        told(&rig, command)
+    };
+    assert!(said("plan b list.csv -o it.plan", &[1, 2, 3]).contains(&moved));
+    let each = [1, 2, 3].map(|it| said("swap b --list list.csv", &[it]));
+    assert!(each.iter().all(|it| it.contains("It moves at 1 of 3 gauges, by -1000")), "{each:?}");
+    assert!(each.iter().any(|it| it.contains(&moved)), "no list says that the stage has moved");
+}
+
 #[test]
 fn o11_a_fit_refuses_times_and_rosters_that_it_cannot_rely_on() {
     let rig = Rig::init("--reaches 1 --stations 3");

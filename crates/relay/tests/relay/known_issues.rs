@@ -115,3 +115,22 @@ async fn known_issue_a_cut_off_relay_gets_the_further_reports_of_its_peer() {
     until_holding(&rig.relay(), epoch, 30).await;
     assert!(has_copied, "it lacks them until a restart");
 }
+
+/// The relay hears one witness of five, and has no reports. A hidden change of datum would look the same.
+#[tokio::test]
+#[should_panic(expected = "it holds the level back")]
+async fn known_issue_a_true_leap_is_served_without_reports_or_a_quorum() {
+    let mut rig = Rig::of(Group::unhurried(), 3, 5);
+    rig.start(0..1);
+    let (relay, epoch) = (rig.relay(), rig.first_epoch + 1);
+    relay.until_keyed().await;
+    for (epoch, level_mm) in [(epoch - 1, 1000), (epoch, 12_000)] {
+        relay.archive.record(&[rig.group.reading_of(epoch, level_mm)]).unwrap();
+    }
+    let path = format!("/v1/reaches/r07/epochs/{epoch}");
+    let is_served = async || client().get(&relay.http, &path).await.unwrap().status == 200;
+    let was_served = is_served().await;
+    rig.hear_the_others(0);
+    eventually("a quorum's word frees it", is_served).await;
+    assert!(was_served, "it holds the level back");
+}

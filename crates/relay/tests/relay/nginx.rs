@@ -513,7 +513,15 @@ async fn each_reachs_feed_has_its_flood_though_the_relays_cannot_reach_each_othe
     assert_that_the_feed_has_both_floods(false).await;
 }
 
-async fn assert_that_the_feed_has_both_floods(are_in_touch: bool) {
+#[tokio::test]
+#[should_panic(expected = "the feed lacks a flood")]
+async fn known_issue_the_feed_has_both_floods_though_the_relays_cannot_reach_each_other() {
+    let whole = assert_that_the_feed_has_both_floods(false).await.unwrap_or_default();
+    assert!(whole.contains("r07: Flood") && whole.contains("r08: Flood"), "the feed lacks a flood");
+}
+
+/// Returns the feed of all reaches, or `None` without nginx.
+async fn assert_that_the_feed_has_both_floods(are_in_touch: bool) -> Option<String> {
     let mut rig = Rig::new(Group::unhurried(), 0);
     let path = |name: &str| rig.config.pid_file.with_file_name(name);
     let [damaged, settings, dir] = ["r08.toml", "residents.toml", "other"].map(path);
@@ -547,7 +555,7 @@ async fn assert_that_the_feed_has_both_floods(are_in_touch: bool) {
     (rig.config.residents, rig.config.peers) =
         (Some(settings), Vec::from_iter(are_in_touch.then(|| other.clone())));
     let relay = rig.relay();
-    let Some(nginx) = Nginx::before_two(&relay.http, &other).await else { return };
+    let nginx = Nginx::before_two(&relay.http, &other).await?;
     let text = async |server: &str, path: &str| {
         String::from_utf8(client().get(server, path).await.unwrap().body.into()).unwrap()
     };
@@ -562,7 +570,7 @@ async fn assert_that_the_feed_has_both_floods(are_in_touch: bool) {
         assert!(lacking.contains(&format!("/reaches/{reach}/alerts.atom")), "{whole}");
     }
     if !are_in_touch {
-        return;
+        return Some(whole);
     }
     for path in ["/alerts.atom", "/alerts.html"] {
         let lists_both = |it: String| has_both(it.replace("flood message", "Flood"));
@@ -576,4 +584,5 @@ async fn assert_that_the_feed_has_both_floods(are_in_touch: bool) {
     let direct = text(&relay.http, "/alerts.atom").await;
     assert!(!direct.contains("/alerts/r08/"), "it passes on a peer's word");
     assert!(text(&relay.http, "/").await.contains("warnings of <a href=\"/reaches/r08\">"));
+    Some(feed)
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use basin_api::wire::{LateCursor, LateReportsJson, ReceiptJson, ReportEventJson, ReportJson};
 use basin_archive::{Archive, saved};
 use basin_protocol::roster::{Calibration, Table};
-use basin_reading::{Epoch, Nonce};
+use basin_reading::{Epoch, Nonce, Schedule};
 use basin_relay::receipts::Question;
 
 use crate::kept_reports::{Flooded, by_the_minute, is_signed_for, place, spare};
@@ -292,4 +292,51 @@ async fn a_server_that_has_yet_to_read_its_journal_lists_the_reach_and_calls_no_
     }
     witness.archive.note_the_journal_read();
     assert!(get(format!("/r07/epochs/{}", first + 1)).await.1.contains("unknown"));
+}
+
+/// Five witnesses. The first has old reports of the first epoch, and of the returned one, which is in a later file.
+fn with_two_files_of_reports() -> (Rig, Epoch) {
+    let mut rig = Rig::of(Group::on(Schedule { period_ms: 60_000, phase_ms: 0 }), 14 * 1440, 5);
+    rig.start(0..1);
+    let later = rig.first_epoch + 1440;
+    for epoch in [rig.first_epoch, later] {
+        spare(&rig, epoch, &reports(&rig, epoch, 1..=30, 1000));
+    }
+    let witness = &rig.witnesses[0];
+    witness.archive.publish_voucher(rig.group.vouch_for(rig.rosters.charter()));
+    witness.record(&[rig.group.reading(rig.group.now())]);
+    (rig, later)
+}
+
+/// A relay copies a witness's files in order, and a receipt names the one epoch before which all is copied.
+#[tokio::test]
+#[should_panic(expected = "no later file gets a receipt")]
+async fn known_issue_a_witnesss_bad_file_holds_up_no_receipt_for_later_ones() {
+    let (rig, later) = with_two_files_of_reports();
+    let fault = Unreadable::make(&report_files(&rig.witnesses[0].archive)[0]);
+    let relay = rig.relay();
+    relay.until_keyed().await;
+    crate::following::time_to_be_fooled().await;
+    let had_a_receipt = is_signed_for(&rig, &relay, later).await;
+    drop(fault);
+    eventually("it signs", async || is_signed_for(&rig, &relay, later).await).await;
+    assert_eq!(relay.archive.reports(later).len(), 30);
+    assert!(had_a_receipt, "no later file gets a receipt");
+}
+
+#[tokio::test]
+#[should_panic(expected = "only its log says so")]
+async fn known_issue_a_relay_warns_of_a_file_of_reports_that_it_cannot_read() {
+    let (rig, later) = with_two_files_of_reports();
+    let relay = rig.relay();
+    eventually("it signs", async || is_signed_for(&rig, &relay, later).await).await;
+    let oldest = report_files(&relay.archive).remove(0);
+    drop(relay);
+    let _fault = Unreadable::make(&oldest);
+    let relay = rig.relay();
+    crate::following::time_to_be_fooled().await;
+    assert!(!is_signed_for(&rig, &relay, rig.first_epoch).await);
+    let status = client().get(&relay.http, "/v1/reaches/r07/status").await.unwrap();
+    let warnings = status.json::<serde_json::Value>().unwrap()["warnings"].to_string();
+    assert!(warnings.contains("reports"), "only its log says so: {warnings}");
 }

@@ -66,6 +66,12 @@ fn o12_a_forged_branch_that_parts_after_the_last_erasure_is_not_picked() {
     assert!(must_be_told_the_true_branch(0));
 }
 
+#[test]
+#[should_panic(expected = "the operator must name the branch")]
+fn known_issue_a_signer_tells_a_forged_branch_by_itself() {
+    assert!(!must_be_told_the_true_branch(0), "the operator must name the branch");
+}
+
 /// It follows the charter, and the charter's authority and these witnesses have signed it.
 fn recovery_of_the_charter(rosters: &Rosters, listed: [u8; 4]) -> Amendment {
     let recovery = Recovery {
