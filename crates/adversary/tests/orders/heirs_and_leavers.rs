@@ -68,10 +68,9 @@ fn known_issue_a_datum_that_needs_an_heirs_gauge_costs_no_epoch() {
     assert_eq!(missed, 0, "epochs are missed");
 }
 
-/// The datum counts on the heir's gauge, but the rebuild waits for a silence that does not come.
+/// The rebuild waits for a silence that may never come, so the datum must wait too.
 #[test]
-#[should_panic(expected = "the reach is dark")]
-fn known_issue_a_datum_counts_on_no_heir_of_a_station_that_is_heard() {
+fn o11_a_datum_counts_on_no_heir_of_a_station_that_is_heard() {
     let (mut world, missed) = missed_beside_a_datum_and_an_heir(true);
     world.crash(0);
     see_through(&mut world, 2 * MINUTE_MS);
