@@ -50,6 +50,8 @@ impl Log {
         let (mut lines, mut rows) = (text.lines().zip(1..), rows.peekable());
         let header = lines.next().map_or("", |(header, _)| header.trim_end());
         let mut doubt = Doubt::below(header, lines_above + 1);
+        // The cells above are in other places.
+        self.last.iter_mut().for_each(|it| it.cells.clear());
         for (written, line) in lines {
             let begins_here =
                 |row: &Line| row.as_ref().map_or_else(|it| it.line, |it| it.line) <= line;
@@ -57,7 +59,7 @@ impl Log {
                 Ok(row) => self.add(&columns, row.cells, &mut widths, &mut doubt),
                 Err(bad) => Err(anyhow!(bad.cause)),
             });
-            doubt.take(written, lines_above + line, matches!(added, Some(Ok(()))));
+            doubt.take(written, lines_above + line);
             if let Some(Err(cause)) = added {
                 self.note(lines_above + line, format_args!("{cause:#}"));
             }
@@ -139,6 +141,8 @@ fn dwarfs(large_mm: i32, small_mm: i32) -> bool {
     large_mm.unsigned_abs() / LEAP >= small_mm.unsigned_abs()
 }
 
+#[cfg(test)]
+mod crossed_tests;
 mod doubt;
 #[cfg(test)]
 mod habit_tests;
