@@ -1,8 +1,5 @@
-"""Headers that pass for a torn copy or a bad row, and rows that pass for a header."""
+"""Headers that look like a torn copy or a bad row, and rows that look like a header."""
 
-import pytest
-
-from test_gauge_mishaps import FalseLevelError, NoReportError
 from test_loggers_of_mixed_rows import demand, sample_of  # noqa: F401
 from test_loggers_overlooked_headers import demand_no_other_level
 from test_sensor import station_file  # noqa: F401
@@ -18,8 +15,7 @@ def test_a_renamed_column_gives_no_level(sample_of):  # noqa: F811
     demand_no_other_level(sample_of(in_centimetres("stage")))
 
 
-@pytest.mark.xfail(strict=True, raises=FalseLevelError, reason="it passes for a torn copy")
-def test_known_issue_a_column_that_is_renamed_level_gives_none(sample_of):  # noqa: F811
+def test_a_column_that_is_renamed_level_gives_none(sample_of):  # noqa: F811
     demand_no_other_level(sample_of(in_centimetres("level")))
 
 
@@ -31,8 +27,7 @@ def test_a_header_of_other_names_gives_no_other_level(sample_of):  # noqa: F811
     demand_no_other_level(sample_of(with_moved_columns("time")))
 
 
-@pytest.mark.xfail(strict=True, raises=FalseLevelError, reason="it passes for a bad row")
-def test_known_issue_a_dated_header_gives_no_other_level(sample_of):  # noqa: F811
+def test_a_dated_header_gives_no_other_level(sample_of):  # noqa: F811
     demand_no_other_level(sample_of(with_moved_columns("@")))
 
 
@@ -44,6 +39,5 @@ def test_an_alarm_costs_no_later_row(sample_of):  # noqa: F811
     demand(sample_of(with_an_alarm("battery_mv")), 1010)
 
 
-@pytest.mark.xfail(strict=True, raises=NoReportError, reason="it passes for a header")
-def test_known_issue_an_alarm_that_names_the_level_costs_no_later_row(sample_of):  # noqa: F811
+def test_an_alarm_that_names_the_level_costs_no_later_row(sample_of):  # noqa: F811
     demand(sample_of(with_an_alarm("level_mm")), 1010)

@@ -152,21 +152,28 @@ fn a_header_with_both_names_is_always_followed() {
 /// What is left is listed in journal/gauges/a-short-rule-for-loggers.md.
 #[test]
 fn no_more_levels_are_wrong_or_withheld_than_is_known() {
-    const ANY: usize = usize::MAX;
     for (lines, most) in [
-        (harmless(&BAD_ROWS), [0, ANY]),
-        (harmless(&COPIES), [0, ANY]),
-        (harmless(&REMARKS), [0, ANY]),
-        (harmless(&ALARMS), [0, ANY]),
-        (headers(&STARTS, &MOVED, "level_mm"), [ANY, ANY]),
-        (headers(&["seconds"], &MOVED, "stage"), [ANY, ANY]),
-        (headers(&["time"], &MOVED, "stage"), [ANY, ANY]),
-        (headers(&["@"], &MOVED, "stage"), [ANY, ANY]),
-        (headers(&["seconds"], &REPLACED, ""), [ANY, ANY]),
-        (headers(&STARTS, &REPLACED, ""), [ANY, ANY]),
-        (headers(&["@"], &REPLACED, ""), [ANY, ANY]),
+        (harmless(&BAD_ROWS), [0, 52]),
+        (harmless(&COPIES), [0, 92]),
+        (harmless(&REMARKS), [0, 95]),
+        (harmless(&ALARMS), [0, 140]),
+        (headers(&STARTS, &MOVED, "level_mm"), [16, 2228]),
+        (headers(&["seconds"], &MOVED, "stage"), [0, 576]),
+        (headers(&["time"], &MOVED, "stage"), [160, 372]),
+        (headers(&["@"], &MOVED, "stage"), [361, 151]),
+        (headers(&["seconds"], &REPLACED, ""), [22, 554]),
+        (headers(&STARTS, &REPLACED, ""), [772, 2684]),
+        (headers(&["@"], &REPLACED, ""), [504, 72]),
     ] {
         let [wrong, withheld] = count(&lines, &LOGGERS, &RIVERS);
-        assert!(wrong <= most[0] && withheld <= most[1], "{}: {wrong}, {withheld}", lines[0].0);
+        let is_no_worse = wrong <= most[0] && wrong + withheld <= most[0] + most[1];
+        assert!(is_no_worse, "{}: {wrong} are wrong and {withheld} withheld", lines[0].0);
     }
+}
+
+#[test]
+fn neither_a_start_of_the_header_nor_a_time_hides_a_new_header() {
+    assert_eq!(outcome("level_mm", "seconds,level", "level", RIVERS[3], true), Outcome::Withheld);
+    let swapped = headers(&["@"], &["battery_mv,level_mm"], "stage");
+    assert_eq!(count(&swapped, &["level_mm,battery_mv"], &RIVERS[..5])[0], 0);
 }

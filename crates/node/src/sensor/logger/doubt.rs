@@ -4,6 +4,8 @@
 //! any line with words, the next row with a level decides: either its numbers are in their old places, or
 //! no row counts until the next header. The more the line looks like a header, the clearer that must be.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, bail};
 
 use super::headers::{
@@ -119,29 +121,34 @@ impl<'a> Doubt<'a> {
 
     /// `None` if the line cannot be this row's header.
     fn look(&self, words: &Words, row: &[String], last: Option<&Last>) -> Option<Look> {
+        let cells = &words.cells;
         // Some loggers end each row with a separator, but not the header.
         let widest = last.map_or(0, |it| it.cells.len()).max(row.len());
-        let has_a_spare =
-            widest > rough_cells(self.header).count() && words.cells.last() != Some(&"");
-        let width =
-            row.len() - usize::from(has_a_spare && row.last().is_some_and(String::is_empty));
+        let has_a_spare = widest > rough_cells(self.header).count()
+            && row.last().is_some_and(String::is_empty)
+            && cells.last() != Some(&"");
+        let width = row.len() - usize::from(has_a_spare);
         // A header or a row may follow a torn line, so it is the line's end that counts.
-        let start = words.cells.len().saturating_sub(width);
-        let time = words.cells.iter().rposition(|it| ends_in_a_time_near(it, &row[self.time_at]));
-        let (end, after_the_time) =
-            (&words.cells[start..], &words.cells[time.map_or(0, |at| at + 1)..]);
+        let end = &cells[cells.len().saturating_sub(width)..];
+        let is_a_time = |cell: &&str| ends_in_a_time_near(cell, &row[self.time_at]);
         let is_dated =
-            time >= Some(start) || end.get(self.time_at).is_some_and(|it| is_a_number(it));
-        let place = |cells: &[&str], name| cells.iter().position(|it| keyword(it) == name);
-        let time_at = place(end, COLUMNS[0]);
+            end.iter().any(is_a_time) || end.get(self.time_at).is_some_and(|it| is_a_number(it));
+        let mut after_the_time = cells.iter().rev().take_while(|it| !is_a_time(it));
+        let time_at = end.iter().position(|it| keyword(it) == COLUMNS[0]);
         if is_dated && !words.is_a_new_start {
-            let names = end.iter().zip(row).filter(|(it, cell)| is_a_word(it) && is_a_number(cell));
-            None
+            // A header has a different name over each number.
+            let rows = [row, last.map_or(row, |it| &it.cells)];
+            let has_a_number =
+                |at: usize| rows.iter().any(|it| it.get(at).is_some_and(|it| is_a_number(it)));
+            let names =
+                end.iter().enumerate().filter(|(at, it)| is_a_word(it) && has_a_number(*at));
+            (BTreeSet::from_iter(names.map(|(_, it)| it)).len() > 1).then_some(Look::Dated)
         } else if words.moves_the_level
-            && place(after_the_time, COLUMNS[1]).is_some()
+            && after_the_time.any(|it| keyword(it) == COLUMNS[1])
+            // The header in force finds no time in the rows of one that moves the time.
             && time_at.is_none_or(|at| at == self.time_at)
         {
-            Some(Look::Undated)
+            Some(Look::NamesTheLevel)
         } else {
             let has_names = time_at.is_some() || end.iter().filter(|it| is_a_word(it)).count() > 1;
             (words.is_a_new_start || has_names && end.len() == width).then_some(Look::Undated)
@@ -156,13 +163,15 @@ impl<'a> Doubt<'a> {
         let may_be_the_level = |at: usize| {
             let [before, now] = [&last.cells[..], row].map(|it| number(it.get(at)?));
             let [old, new] = [last.level_mm, level_mm].map(|it| Some(f64::from(it)));
-            let crosswise = [distance(old, now), distance(before, new)];
-            let (nearer, further) =
-                (crosswise[0].min(crosswise[1]), crosswise[0].max(crosswise[1]));
+            let (from, to) = (distance(old, now), distance(before, new));
+            let (nearer, further) = (from.min(to), if now.is_some() { from.max(to) } else { to });
             let (own_step, step) = (distance(before, now), f64::from(step_mm));
             match look {
+                // The two numbers have plainly changed places.
                 Look::Dated => further + f64::from(NEAR_MM) < own_step.min(step),
+                // One of them is nearer to the other's last number than either is to its own.
                 Look::Undated => nearer < own_step && nearer <= step,
+                // Nothing shows that the column is not the level's.
                 Look::NamesTheLevel if before.or(now).is_none() => {
                     row.get(at).is_some_and(|it| !has_value(it))
                 }
