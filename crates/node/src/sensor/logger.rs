@@ -3,6 +3,8 @@
 //! A row whose time can be read, but not its level, is a missing level. Any other bad row is left out.
 //! A logger with a new program may append a new header, which holds for the rows below it.
 
+use std::ops::RangeInclusive;
+
 use anyhow::{Result, anyhow, ensure};
 
 use self::doubt::{Doubt, Last};
@@ -23,11 +25,20 @@ const LEAP: u32 = 5;
 
 /// The rows that count, and what is wrong with the last that does not.
 pub(super) fn read(text: &str) -> Result<(Trace, Option<String>)> {
+    read_after(text, None)
+}
+
+/// A level of the file that this one has replaced, and the times for which it still holds.
+pub(super) type Earlier = (i32, RangeInclusive<i64>);
+
+/// The same. The `earlier` level shows whether the first row is cut short.
+pub(super) fn read_after(text: &str, earlier: Option<Earlier>) -> Result<(Trace, Option<String>)> {
     // A logger that has just begun its file has not even written the header.
     if text.trim().is_empty() {
         return Ok(Default::default());
     }
-    let (mut log, mut outcome) = (Log::default(), Err(anyhow!("it has no header")));
+    let (mut log, mut outcome) =
+        (Log { earlier, ..Log::default() }, Err(anyhow!("it has no header")));
     for (lines_above, part) in parts(text) {
         outcome = outcome.or(log.read_part(part, lines_above));
     }
@@ -39,6 +50,7 @@ struct Log {
     rows: Vec<Row>,
     /// Of the last row that counted and had a level.
     last_mm: Option<i32>,
+    earlier: Option<Earlier>,
     last: Option<Last>,
     last_bad: Option<String>,
 }
@@ -85,7 +97,9 @@ impl Log {
         let value = read.as_ref().ok().copied().flatten();
         let level_mm = value.filter(|it| !is_no_data_code(*it));
         let above = &widths[widths.len().saturating_sub(TELLING_ROWS)..];
-        let is_damaged = is_damaged(columns, &cells, above, level_mm.zip(self.last_mm));
+        let earlier = self.earlier.as_ref().filter(|(_, times_ms)| times_ms.contains(&offset_ms));
+        let last_mm = self.last_mm.or(earlier.map(|(level_mm, _)| *level_mm));
+        let is_damaged = is_damaged(columns, &cells, above, level_mm.zip(last_mm));
         widths.push(cells.len());
         ensure!(
             !is_damaged,
@@ -119,7 +133,7 @@ fn is_damaged(
 ) -> bool {
     let next = cells.get(columns.level + 1);
     let is_short =
-        next.is_none() && above.iter().min().is_some_and(|&it| cells.len() < it.min(columns.count));
+        next.is_none() && above.iter().chain([&columns.count]).all(|&it| cells.len() < it);
     // A remark is neither the rest of a split level nor the next row's level.
     let is_wide = above.iter().max().is_some_and(|&it| cells.len() > it)
         && next.is_some_and(|it| !(has_value(it) && it.starts_with(char::is_alphabetic)));

@@ -159,6 +159,25 @@ fn the_last_row_outlasts_its_file_until_it_expires() {
 }
 
 #[test]
+fn a_first_row_that_is_cut_gives_no_level_after_an_earlier_file_or_header() {
+    let header = "seconds,level_mm,volts\n";
+    let site = Site::with(&format!("{header}T00,3410,12\n"));
+    let mut file = site.start(LOGGER);
+    // The last two are those of a logger that keeps only its newest row, and has dropped a column.
+    for (rows, second, level_mm) in [
+        ("T05,34\n", 5, 3410),
+        ("T05,34\nT10,3", 10, 3410),
+        ("T05,34\nT10,3412,12\n", 10, 3412),
+        ("T10,3412,12\nseconds,volts,level_mm,temp\nT15,12,34\n", 15, 3412),
+        ("T20,3300\n", 20, 3300),
+        ("T81,330\n", 81, 330),
+    ] {
+        site.write(&format!("{header}{rows}"));
+        assert_eq!(at(&mut file, second), Some(level_mm), "{rows}");
+    }
+}
+
+#[test]
 fn a_station_starts_before_its_loggers_file_can_be_used() {
     for is_missing in [false, true] {
         let site = Site::with("Mill Bridge\n");
