@@ -2,10 +2,10 @@
 
 **Found by** an independent test of the fixes of bugs 2360 and 2361.
 
-**How it shows.** Under `seconds,level_mm,battery_mv` a logger that dates every line appends `1799579660,battery,stage`, and rows in that order. The station reports 12,600 mm, the battery, for a level of 1,150 mm. Before those fixes it reported nothing, as it still does after `time,battery,stage`.
+**How it showed.** Under `seconds,level_mm,battery_mv` a logger that dates every line appends `1799579660,battery,stage`, and rows in that order. The station reports 12,600 mm, the battery, for a level of 1,150 mm. Before those fixes it reported nothing, as it still does after `time,battery,stage`.
 
 **Cause.** `Doubt::take` lets a dated line cast doubt only on rows that fit in the cells after its time.
 
-**Fix.** None yet. To try: after a dated line as wide as the row, still apply the test for a number that has moved to the level's place from another column.
+**Fix.** A dated line with different words over two numbers voids the rows if the level and another number have changed places. A dated header that brings a new column or unit still passes, since its file is that of a bad row in a flood. See [the design](../../gauges/a-short-rule-for-loggers.md).
 
-**Test.** `test_known_issue_a_dated_header_gives_no_other_level`, expected to fail.
+**Tests.** `test_a_dated_header_gives_no_other_level`, and `neither_a_start_of_the_header_nor_a_time_hides_a_new_header`.
