@@ -110,6 +110,9 @@ pub struct TraceFile {
     /// Holds the fingerprint of a recording that has grown as a logger's file does.
     memory: Option<PathBuf>,
     is_remembered: bool,
+    /// How far ahead the last row was when it was added, and whether the row before was as far ahead.
+    lead_ms: i64,
+    keeps_its_lead: bool,
 }
 
 impl TraceFile {
@@ -221,6 +224,15 @@ impl TraceFile {
             ensure!(
                 !self.is_growing || is_recent,
                 "the trace has grown and then stopped. If a logger writes it, set `kind = \"logger\"`"
+            );
+            let minute_ms = 1000 * i64::from(DEFAULT_MAX_AGE_S);
+            if has_grown {
+                let change_ms = mem::replace(&mut self.lead_ms, ahead_ms).abs_diff(ahead_ms);
+                self.keeps_its_lead = change_ms <= minute_ms.unsigned_abs();
+            }
+            ensure!(
+                !(self.is_growing && self.keeps_its_lead && ahead_ms > minute_ms),
+                "the trace grows ahead of the clock. If a logger writes it, its clock is wrong"
             );
             // With one row, or with no date, it is a fixed level for a trial.
             let is_a_series = self.start_ms > 0 && self.trace.has_several_rows();
@@ -439,6 +451,12 @@ mod tests {
     #[test]
     fn a_logger_whose_clock_is_ahead_gives_no_report() {
         assert_eq!(reports(Some(120), [("8,7\n", 5), ("3600,9\n", 10)]), [Some(1000), None]);
+    }
+
+    #[test]
+    fn a_recording_may_be_written_ahead_of_its_time() {
+        let steps = [("125,7\n", 5), ("130,8\n", 10), ("135,9\n", 15), ("245,10\n", 125)];
+        assert_eq!(reports(None, steps), [1000, 1000, 1000, 7].map(Some));
     }
 
     /// The same rows could be a recording that is still being copied.
