@@ -110,9 +110,6 @@ pub struct TraceFile {
     /// Holds the fingerprint of a recording that has grown as a logger's file does.
     memory: Option<PathBuf>,
     is_remembered: bool,
-    /// How far ahead the last row was when it was added, and whether the row before was as far ahead.
-    lead_ms: i64,
-    keeps_its_lead: bool,
 }
 
 impl TraceFile {
@@ -224,15 +221,6 @@ impl TraceFile {
             ensure!(
                 !self.is_growing || is_recent,
                 "the trace has grown and then stopped. If a logger writes it, set `kind = \"logger\"`"
-            );
-            let minute_ms = 1000 * i64::from(DEFAULT_MAX_AGE_S);
-            if has_grown {
-                let change_ms = mem::replace(&mut self.lead_ms, ahead_ms).abs_diff(ahead_ms);
-                self.keeps_its_lead = change_ms <= minute_ms.unsigned_abs();
-            }
-            ensure!(
-                !(self.is_growing && self.keeps_its_lead && ahead_ms > minute_ms),
-                "the trace grows ahead of the clock. If a logger writes it, its clock is wrong"
             );
             // With one row, or with no date, it is a fixed level for a trial.
             let is_a_series = self.start_ms > 0 && self.trace.has_several_rows();
