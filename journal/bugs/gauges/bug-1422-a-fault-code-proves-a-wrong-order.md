@@ -8,6 +8,6 @@
 
 **Fix.** Round numbers, rows of one digit, numbers near 0x8000 and small negative numbers prove nothing, with a sign or without. To demand several clear values was rejected, since a right station on still water would then stay unchecked until the flood.
 
-A code that looks like none of these still proved a wrong order, until [bug 2540](bug-2540-an-odd-fault-code-proves-a-wrong-order.md).
+**Still open.** A code that looks like none of these, such as 0x8A01, proves a wrong order: `test_known_issue_an_odd_fault_code_proves_no_wrong_order`.
 
 **Test.** `test_a_fault_code_proves_no_wrong_order`, in `interop/test_gauge_mishaps.py`.

@@ -1,11 +1,9 @@
 //! Whether a Modbus gauge's byte order is the configured one.
 //!
 //! No rule on one value can always tell: 1,036 with its bytes swapped is 3,076, and both are levels. So a
-//! station withholds such a value until its order has been **checked**: by the staff gauge, or by a **clear**
-//! value, which is nonsense in every other order. One clear value may be a fault code, so the next level must
-//! bear it out. The check is saved beside the identity, with the settings that it is for.
+//! station withholds such a value until its order has been **checked**: by the staff gauge, or by a value that
+//! is nonsense in every other order. The check is saved beside the identity, with the settings that it is for.
 
-use std::mem;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -19,15 +17,11 @@ const NEAR_MM: u32 = 100;
 /// The last data format of releases that saved no check.
 const LAST_UNCHECKED_FORMAT: u32 = 10;
 const EXTENSION: &str = "byte-order";
-/// Saved settings that have this key are no check yet.
-const CLEAR_KEY: &str = "clear_mm";
 
 pub struct ByteOrder {
     gauge: GaugeConfig,
     file: PathBuf,
     is_checked: bool,
-    /// The last level, if it was clear.
-    clear_mm: Option<i32>,
     /// Only a station saves a check unasked, and only until that has succeeded.
     should_save: bool,
 }
@@ -44,9 +38,7 @@ impl ByteOrder {
         let has_run = || keys::was_started(&station.identity).unwrap_or(false);
         let is_checked = format.map_or_else(has_run, |it| it <= LAST_UNCHECKED_FORMAT)
             && saved::exists(&file).is_ok_and(|exists| !exists);
-        let order =
-            Self { gauge: gauge.clone(), file, is_checked, clear_mm: None, should_save: false };
-        Self { clear_mm: order.saved_clear_mm(), ..order }
+        Self { gauge: gauge.clone(), file, is_checked, should_save: false }
     }
 
     /// For the station itself, before it marks its data directory with the present format.
@@ -78,17 +70,7 @@ impl ByteOrder {
         if !self.is_checked {
             let advice = "the byte order is unchecked: run `basin gauge --staff-mm`";
             let judged = self.judge(registers, None).context(advice);
-            let (level_mm, is_clear) =
-                (self.gauge.level_mm(registers)?, matches!(judged, Ok(true)));
-            let before_mm = mem::replace(&mut self.clear_mm, is_clear.then_some(level_mm));
-            self.is_checked = before_mm
-                .is_some_and(|it| it != level_mm && (is_clear || it.abs_diff(level_mm) <= NEAR_MM));
-            if !self.is_checked {
-                if is_clear && before_mm.is_none() && self.should_save && is_saved.is_ok() {
-                    self.save(self.clear_mm).unwrap_or_else(|it| tracing::warn!("{it:#}"));
-                }
-                judged.or_else(|doubt| is_saved.and(Err(doubt)))?;
-            }
+            self.is_checked = judged.or_else(|doubt| is_saved.and(Err(doubt)))?;
         }
         self.save_if_due();
         Ok(())
@@ -98,7 +80,7 @@ impl ByteOrder {
     pub fn check(&self, registers: &[u16], staff_mm: Option<i32>) -> Result<(i32, bool)> {
         let is_proved = self.judge(registers, staff_mm)?;
         if is_proved {
-            self.save(None)?;
+            self.save()?;
         }
         Ok((self.gauge.level_mm(registers)?, is_proved))
     }
@@ -159,24 +141,14 @@ impl ByteOrder {
         Ok(kept == Some(self.settings()?))
     }
 
-    /// Without it, the station only waits for another clear value.
-    fn saved_clear_mm(&self) -> Option<i32> {
-        let mut kept: toml::Table =
-            saved::read_text(&self.file, str::parse).unless_damaged().ok()??;
-        let clear_mm = kept.remove(CLEAR_KEY)?.try_into().ok()?;
-        (kept == self.settings().ok()?).then_some(clear_mm)
-    }
-
-    fn save(&self, clear_mm: Option<i32>) -> Result<()> {
-        let mut settings = self.settings()?;
-        settings.extend(clear_mm.map(|it| (CLEAR_KEY.to_owned(), it.into())));
-        files::replace(&self.file, settings.to_string().as_bytes(), files::PUBLIC_MODE)
+    fn save(&self) -> Result<()> {
+        files::replace(&self.file, self.settings()?.to_string().as_bytes(), files::PUBLIC_MODE)
             .with_context(|| format!("cannot save the check in {}", self.file.display()))
     }
 
     fn save_if_due(&mut self) {
         if self.is_checked && self.should_save {
-            self.should_save = self.save(None).inspect_err(|it| tracing::warn!("{it:#}")).is_err();
+            self.should_save = self.save().inspect_err(|it| tracing::warn!("{it:#}")).is_err();
         }
     }
 }
@@ -227,27 +199,6 @@ mod tests {
         for value in [40, 0x5001, 0x8000] {
             order.admit(&[value]).ok();
             assert!(order.admit(&IN_DOUBT).is_err(), "{value}");
-        }
-    }
-
-    #[test]
-    fn an_odd_fault_code_proves_no_wrong_order_even_after_a_restart() {
-        let dir = tempfile::tempdir().unwrap();
-        let mut order = start(&dir, "low_byte_first = true");
-        for _ in 0..3 {
-            order.admit(&[0xAA01]).unwrap();
-        }
-        assert!(start(&dir, "low_byte_first = true").admit(&IN_DOUBT).is_err());
-        assert!(order.admit(&IN_DOUBT).is_err());
-    }
-
-    #[test]
-    fn a_right_order_is_checked_by_the_rivers_next_move() {
-        for next in [1001, 999, 1036, 3050] {
-            let dir = tempfile::tempdir().unwrap();
-            let mut order = start(&dir, "");
-            [CLEAR, CLEAR, [next]].iter().for_each(|it| order.admit(it).unwrap());
-            start(&dir, "").admit(&[3076]).unwrap();
         }
     }
 

@@ -1,4 +1,4 @@
-# Bug 2541: a cut first row passes though the station knows the last level
+# Bug 2540: a cut first row passes though the station knows the last level
 
 **Found by** an independent test of the fix of bug 1306, and listed as a known issue.
 
