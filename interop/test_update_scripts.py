@@ -328,3 +328,29 @@ def test_publish_tells_a_candidate_from_its_release(machine, version, is_offered
     machine.write("fleet.json", json.dumps([{"reach": "r01", "margin": 4, "stations": stations}]))
     said = machine.attempt(f"{SCRIPTS}/publish --fleet fleet.json site releases '*' 1.deb")
     assert ("is offered to" if is_offered else "its margin is 4") in said
+
+
+class WayBackRefused(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=WayBackRefused, reason="only the last publication counts")
+def test_known_issue_publish_holds_back_no_step_of_a_rollback(machine):
+    machine.attempt("""sed -i 's/^Version: 1/Version: 2/' package/DEBIAN/control
+        dpkg-deb --build package 2.deb""")
+    stations = [station(seat, "ok" if seat < 5 else "no-gauge", "2+abc") for seat in range(1, 10)]
+    machine.write("fleet.json", json.dumps([{"reach": "r01", "margin": -1, "stations": stations}]))
+
+    def is_offered(patterns: str, package: str, options: str = "--fleet fleet.json") -> bool:
+        publish = f"{SCRIPTS}/publish {options} site releases '{patterns}' {package}"
+        said = machine.attempt(publish)
+        assert "is offered to" in said or "its margin is -1" in said, said
+        return "is offered to" in said
+
+    assert is_offered("*", "2.deb", "")
+    assert is_offered("*", "1.deb")
+
+    assert is_offered("*", "2.deb", "")
+    assert is_offered("*-s01", "1.deb")
+    if not is_offered("*", "1.deb"):
+        raise WayBackRefused

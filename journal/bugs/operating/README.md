@@ -101,3 +101,4 @@
 | [2151](bug-2151-a-trial-on-a-copy-lost-its-record.md) | A trial on a copy lost the record of an outage | See the entry |
 | [2152](bug-2152-a-dark-reach-held-up-a-change-of-format.md) | One dark reach held up a change of wire format | See the entry |
 | [2380](bug-2380-the-day-of-proving-a-release.md) | Bugs 2380 to 2382: a station miscounted who had proved a release | See the entry |
+| [2643](bug-2643-three-needless-refusals.md) | Bugs 2643 to 2645: three refusals that stop a runbook | Open |
