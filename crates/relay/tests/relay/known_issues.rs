@@ -1,15 +1,14 @@
-//! Known issues (docs/known-issues.md) of a relay that is misled or cut off, and of a witness's reports.
+//! Known issues (docs/known-issues.md) of a relay that is misled or in doubt, and of a witness's reports.
 
 use std::fs;
-use std::time::Duration;
 
 use basin_archive::Keyed;
 use basin_protocol::roster::Change;
 use basin_reading::Outcome;
 
-use crate::kept_reports::{peer_with, spare};
+use crate::kept_reports::spare;
 use crate::proofs;
-use crate::reports::{reports, until_holding};
+use crate::reports::reports;
 use crate::rig::{Group, Node, Rig, client, eventually};
 
 const FORGERIES: &str = "basin_relay_forgeries_total";
@@ -93,27 +92,6 @@ async fn known_issue_a_witness_whose_reports_are_covered_denies_none() {
     fs::rename(dir.with_extension("unmounted"), &dir).unwrap();
     assert!(!denies().await, "the reports are gone for good");
     assert!(!has_denied, "it says that it has none");
-}
-
-/// The relay has 20 reports of an old epoch from its peer, which then gains the other ten.
-#[tokio::test]
-#[should_panic(expected = "it lacks them until a restart")]
-async fn known_issue_a_cut_off_relay_gets_the_further_reports_of_its_peer() {
-    let mut rig = Rig::of(Group::unhurried(), 90, 5);
-    rig.start(0..1);
-    let (epoch, peer) = (rig.first_epoch, peer_with(&mut rig, &[]));
-    let [some, others] = [1..=20, 21..=30].map(|it| reports(&rig, epoch, it, 1000));
-    peer.archive.record_reports(epoch, &some).unwrap();
-    let relay = rig.relay();
-    until_holding(&relay, epoch, 20).await;
-    rig.witnesses.clear();
-    peer.archive.record_reports(epoch, &others).unwrap();
-    peer.archive.note_added_reports(epoch);
-    let copying = until_holding(&relay, epoch, 30);
-    let has_copied = tokio::time::timeout(Duration::from_secs(3), copying).await.is_ok();
-    drop(relay);
-    until_holding(&rig.relay(), epoch, 30).await;
-    assert!(has_copied, "it lacks them until a restart");
 }
 
 /// The relay hears one witness of five, and has no reports. A hidden change of datum would look the same.
