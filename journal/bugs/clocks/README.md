@@ -36,3 +36,4 @@
 | [2060](bug-2060-a-fast-clock-spoils-a-record.md) | A fast clock loses or misdates a cut-off station's record | See the entry |
 | [2180](bug-2180-a-reset-clock-saves-no-record.md) | A station whose clock starts before its last report keeps no record | See the entry |
 | [2362](bug-2362-a-clock-that-is-set-right-merges-minutes.md) | A clock that is set right in an outage costs crests | See the entry |
+| [2601](bug-2601-a-reboot-on-a-slow-clock-merges-minutes.md) | A reboot on a slow clock costs a crest of the outage (open) | See the entry |

@@ -39,3 +39,5 @@
 | [1263](bug-1263-unfounded-reach-blocks-a-recovery.md) | A reach that awaits its founding blocks the recovery of all others | See the entry |
 | [1828](bug-1828-a-station-vouched-for-a-damaged-reading.md) | A station said that it remembered an epoch whose reading was damaged | See the entry |
 | [1832](bug-1832-an-old-disk-drops-the-record.md) | A station that is put back drops the rest of its record (open) | See the entry |
+| [2600](bug-2600-witnesses-confirm-a-record-that-they-drop.md) | Witnesses confirm a record that they drop (open) | See the entry |
+| [2602](bug-2602-old-spans-fill-a-stations-mark.md) | After eight outages, a station that is put back drops its record again (open) | See the entry |

@@ -73,3 +73,4 @@
 | [2411](bug-2411-a-parked-reach-proves-no-scale.md) | In a parked reach, a reading that is held back stays `unknown` until the next turn | See the entry |
 | [2412](bug-2412-a-witness-withholds-a-reading-that-its-reports-prove.md) | A witness withholds a reading that its own reports prove | See the entry |
 | [2413](bug-2413-a-served-reading-is-in-doubt-again.md) | A station serves a reading, crashes, and calls it `unknown` | See the entry |
+| [2603](bug-2603-a-paused-station-names-the-old-scale.md) | A paused station gives a new reading with the old scale (open) | See the entry |

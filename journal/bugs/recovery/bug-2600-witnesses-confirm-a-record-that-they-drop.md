@@ -1,0 +1,13 @@
+# Bug 2600: witnesses confirm a record that they drop (open)
+
+**Found by** an independent test of the core, beside the fix of [bug 1832](bug-1832-an-old-disk-drops-the-record.md).
+
+**How it shows.** A station records a crest in an outage. It then runs for a while on an empty `data/`, as when its card is not mounted, and gets its own disk back. It sends the crest, the witnesses answer that they have saved it, and it forgets it.
+No server ever has the crest. It arrives if the witnesses have restarted before the disk returns, or if the station did not run meanwhile. That breaks P123 and P13: a station is to keep a report until a quorum has it on disk.
+
+**Cause.** `on_late_reports` in `crates/protocol/src/node/late_reports.rs` takes only epochs after `newest_taken`, the last that this station has sent since the witness started. It skips earlier ones as repeats, and still answers `LateReportsSaved`.
+One late report from the empty disk is enough to pass the whole record. The test makes sure of that by a short outage, but the start alone had that effect too.
+
+**Fix to try.** Call a report a repeat only if the witness holds one of that station and epoch, or remember the spans that it has taken. The limit of one message an epoch still bounds a liar. At the least, give no answer for what was skipped.
+
+**Test.** `interop/test_record_on_a_disk_that_returns.py` has an expected failure, and both controls.

@@ -1,0 +1,18 @@
+# Bug 2602: after eight outages, a station that is put back drops its record again (open)
+
+**Found by** an independent test of the core, beside the fix of [bug 1832](bug-1832-an-old-disk-drops-the-record.md).
+
+**How it shows.** A station has had ten outages of nine epochs, at any time in its life. It then records a crest in a long outage. Its link returns, and it reports again.
+Before it has sent the crest, a release's trial on a copy of its data ends, or its disk is put back to a copy from the outage's end. The relay never gets the crest. Without the earlier outages it does, in both scenes.
+A clock that was once a day ahead for eight epochs does the same harm. That breaks P123 and P13, and the runbook's word that a station keeps its record "however the trial ends".
+
+**Cause.** Both are in `Sampled`, in `crates/protocol/src/restart/sampled.rs`.
+
+- Nothing removes a span once its entries have been delivered, and `shorten` drops the shortest of nine. A new span begins with one epoch, so it is the shortest, and goes at once. After eight spans of two epochs or more, no new one can ever grow.
+- An entry that a fast clock has dated moves `before` into the future, and nothing moves it back. Until that time comes, `add` strikes every epoch.
+
+So `is_once` is false for the whole outage, and `send` drops each unsigned entry up to the last report.
+
+**Fix to try.** Never drop the newest span, and drop the oldest first. Keep the epochs that a fast clock has used as one struck range, so that `before` can go back once others have borne the clock out.
+
+**Test.** `interop/test_record_after_many_outages.py` has both cases as expected failures, and a control. It uses a shorter scene, since a record must span over six minutes to need two messages.
