@@ -3,7 +3,6 @@
 import shutil
 from pathlib import Path
 
-import pytest
 
 from test_last_records_and_clocks import STATION
 from test_records_and_clocks import SENDING_EPOCHS, WITNESSES, CrestLost, River
@@ -48,6 +47,5 @@ def test_restarted_witnesses_take_a_record_after_a_later_one(river: River) -> No
     demand_the_crest(river, runs_meanwhile=True, witnesses_restart=True)
 
 
-@pytest.mark.xfail(strict=True, raises=CrestLost, reason="witnesses confirm what they drop")
-def test_known_issue_witnesses_take_a_record_after_a_later_one(river: River) -> None:
+def test_witnesses_take_a_record_after_a_later_one(river: River) -> None:
     demand_the_crest(river, runs_meanwhile=True, witnesses_restart=False)

@@ -1,4 +1,4 @@
-# Bug 2600: witnesses confirm a record that they drop (open)
+# Bug 2600: witnesses confirm a record that they drop
 
 **Found by** an independent test of the core, beside the fix of [bug 1832](bug-1832-an-old-disk-drops-the-record.md).
 
@@ -8,6 +8,6 @@ No server ever has the crest. It arrives if the witnesses have restarted before 
 **Cause.** `on_late_reports` in `crates/protocol/src/node/late_reports.rs` takes only epochs after `newest_taken`, the last that this station has sent since the witness started. It skips earlier ones as repeats, and still answers `LateReportsSaved`.
 One late report from the empty disk is enough to pass the whole record. The test makes sure of that by a short outage, but the start alone had that effect too.
 
-**Fix to try.** Call a report a repeat only if the witness holds one of that station and epoch, or remember the spans that it has taken. The limit of one message an epoch still bounds a liar. At the least, give no answer for what was skipped.
+**Fix.** A witness remembers the stretches that a station has sent, and skips only those. Past 16 it joins the oldest two, so a liar still gets no epoch in twice. Asking the archive for each report was rejected, since it would put a read in every message.
 
-**Test.** `interop/test_record_on_a_disk_that_returns.py` has an expected failure, and both controls.
+**Test.** `interop/test_record_on_a_disk_that_returns.py`, with both controls.

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use basin_reading::{Epoch, NodeKey, SignedReport};
+use basin_reading::{Epoch, NodeKey, Schedule, SignedReport};
 
 use super::{Node, Turn};
 use crate::agreement::Report;
@@ -23,9 +23,37 @@ pub type Senders = BTreeMap<NodeKey, Sender>;
 #[derive(Default)]
 pub struct Sender {
     heard_in: Epoch,
-    newest_taken: Epoch,
+    taken: Taken,
     /// The last epoch of the message that awaits its answer.
     unanswered: Option<Epoch>,
+}
+
+/// The first and last epoch of each stretch that a station has sent. They need not come in order: a disk that
+/// was away brings an earlier record than the one that stood in for it.
+#[derive(Default)]
+struct Taken(Vec<(Epoch, Epoch)>);
+
+impl Taken {
+    /// Beyond so many, the oldest two become one.
+    const MOST: usize = 16;
+
+    fn has(&self, epoch: Epoch) -> bool {
+        self.0.iter().any(|(first, last)| (*first..=*last).contains(&epoch))
+    }
+
+    /// A record has an entry in each minute, so stretches in adjoining minutes are one.
+    fn add(&mut self, schedule: Schedule, stretch: (Epoch, Epoch)) {
+        let minute = |epoch| LateReports::minute_of(schedule, epoch);
+        self.0.push(stretch);
+        self.0.sort_unstable();
+        self.0.dedup_by(|later, earlier| {
+            let adjoins = minute(later.0) <= minute(earlier.1) + 1;
+            adjoins.then(|| earlier.1 = earlier.1.max(later.1)).is_some()
+        });
+        if self.0.len() > Self::MOST {
+            self.0[0].1 = self.0.remove(1).1;
+        }
+    }
 }
 
 impl Node {
@@ -59,7 +87,7 @@ impl Node {
         // Its own clock may be far ahead, so the age counts from an epoch that is known to have come.
         let newest = turn.ledger.newest(0..=open).unwrap_or(0);
         let oldest = newest.saturating_sub(LateReports::MAX_AGE_MS / rosters.schedule().period_ms);
-        let first = founding.first_epoch.max(sender.newest_taken + 1);
+        let is_new = |epoch| founding.first_epoch <= epoch && !sender.taken.has(epoch);
         let was_lately_seated = rosters
             .last_listing(&from)
             .is_some_and(|(it, _)| rosters.at(oldest).generation <= it.generation);
@@ -68,14 +96,15 @@ impl Node {
         for &(epoch, report @ Report { level_mm, signature, .. }) in &late.reports {
             let roster = rosters.at(epoch);
             let is_its_own = was_lately_seated && roster.station_seat(&from).is_some();
-            if first <= epoch && is_its_own && is_needed(epoch) {
+            if is_new(epoch) && is_its_own && is_needed(epoch) {
                 signed.push((report.measured(epoch).bytes(roster.charter_scope), signature));
                 news.push((epoch, SignedReport { station: from, level_mm, signature }));
             }
         }
         let signed = signed.iter().map(|(bytes, signature)| (from, bytes.as_slice(), *signature));
         require(verify_all(signed), Offence::Forged)?;
-        (sender.newest_taken, sender.unanswered) = (last.max(sender.newest_taken), Some(last));
+        sender.taken.add(rosters.schedule(), (late.reports.first().map_or(0, |it| it.0), last));
+        sender.unanswered = Some(last);
         turn.actions.extend((!news.is_empty()).then_some(Action::LateReports(news)));
         Ok(())
     }
