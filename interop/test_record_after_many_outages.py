@@ -27,8 +27,7 @@ def test_an_old_disk_gives_its_record_after_few_outages(river: River) -> None:
     demand_the_crest(river, runs_meanwhile=True, witnesses_restart=True)
 
 
-@pytest.mark.xfail(strict=True, raises=CrestLost, reason="old spans leave no room in the mark")
-def test_known_issue_an_old_disk_gives_its_record_after_many_outages(river: River) -> None:
+def test_an_old_disk_gives_its_record_after_many_outages(river: River) -> None:
     pass_outages(river, MANY)
     demand_the_crest(river, runs_meanwhile=True, witnesses_restart=True)
 

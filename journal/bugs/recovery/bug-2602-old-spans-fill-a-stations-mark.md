@@ -1,4 +1,4 @@
-# Bug 2602: after eight outages, a station that is put back drops its record again (open)
+# Bug 2602: after eight outages, a station that is put back drops its record again (partly open)
 
 **Found by** an independent test of the core, beside the fix of [bug 1832](bug-1832-an-old-disk-drops-the-record.md).
 
@@ -13,6 +13,8 @@ A clock that was once a day ahead for eight epochs does the same harm. That brea
 
 So `is_once` is false for the whole outage, and `send` drops each unsigned entry up to the last report.
 
-**Fix to try.** Never drop the newest span, and drop the oldest first. Keep the epochs that a fast clock has used as one struck range, so that `before` can go back once others have borne the clock out.
+**Fix.** The newer half of the spans is spared, and the shortest of the others goes. To drop the oldest would let a flapping link push out the outage that is still being sent.
 
-**Test.** `interop/test_record_after_many_outages.py` has both cases as expected failures, and a control. It uses a shorter scene, since a record must span over six minutes to need two messages.
+**The fast clock stays open,** and no fix was built. It takes a clock that was ahead, and then an outage and an old disk, all before that wrong date comes. The mark cannot tell which epochs below `before` were never used, so it would need a second range.
+
+**Test.** `interop/test_record_after_many_outages.py`, where the fast clock is expected to fail, and `a9_an_outage_counts_after_any_number_of_longer_ones_and_through_a_flapping_link`.

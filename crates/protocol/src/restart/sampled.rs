@@ -50,10 +50,11 @@ impl Sampled {
         self.shorten();
     }
 
+    /// The newer half is spared, since a span begins with one epoch, and old ones may long have been sent.
     fn shorten(&mut self) {
         if self.once.len() > MOST_SPANS {
             let length = |at: &usize| self.once[*at].last - self.once[*at].first;
-            (0..self.once.len()).min_by_key(length).map(|shortest| self.once.remove(shortest));
+            (0..=MOST_SPANS / 2).min_by_key(length).map(|shortest| self.once.remove(shortest));
         }
     }
 }
@@ -79,5 +80,19 @@ mod tests {
             assert!(sampled.once.len() <= MOST_SPANS);
         }
         assert_eq!(sampled.once.len(), MOST_SPANS);
+    }
+
+    #[test]
+    fn a9_an_outage_counts_after_any_number_of_longer_ones_and_through_a_flapping_link() {
+        let mut sampled = Sampled::default();
+        let mut outage = |first: Epoch, epochs: u64| {
+            (first..first + epochs).for_each(|it| sampled.add(it));
+            sampled.strike(first + epochs, first + epochs);
+            sampled.clone()
+        };
+        (1..20).for_each(|it| drop(outage(it * 1000, 100)));
+        assert!(outage(20_000, 50).is_once(20_000));
+        outage(21_000, 500);
+        assert!((0..20).all(|it| outage(22_000 + it * 10, 2).is_once(21_000)));
     }
 }
