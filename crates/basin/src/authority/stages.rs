@@ -173,7 +173,8 @@ impl<'a> Prospect<'a> {
         }
     }
 
-    /// A line for each stage. It gives the extremes too, since tables that come a few at a time move no median.
+    /// A line for each stage. It foretells no level if only a few gauges move, since earlier lists may have
+    /// moved others, and this one then tips the median.
     fn moves(&self, stages: &DatumStages) -> Vec<String> {
         let reach = self.rosters.charter().reach;
         let line = |stage: &basin_residents::Stage| {
@@ -181,10 +182,16 @@ impl<'a> Prospect<'a> {
             let levels_mm = self.at_each_gauge(mm);
             let moved = levels_mm.iter().filter(|it| **it != mm).count();
             let shift = |it: &i32| i64::from(*it) - i64::from(mm);
+            let outlook = match 2 * moved > levels_mm.len() {
+                true => format!("and water at that stage will read {} mm", self.converted_mm(mm)?),
+                false => {
+                    "but the readings move once half of the gauges have, in this list and others"
+                        .into()
+                }
+            };
             (moved > 0).then_some(format!(
-                "{reach}: the stage {name:?} stays at {mm} mm, and water at that stage will read {} mm. It \
-                 moves at {moved} of {} gauges, by {:+} to {:+} mm",
-                self.converted_mm(mm)?,
+                "{reach}: the stage {name:?} stays at {mm} mm, {outlook}. It moves at {moved} of {} gauges, by \
+                 {:+} to {:+} mm",
                 levels_mm.len(),
                 shift(levels_mm.first()?),
                 shift(levels_mm.last()?)
