@@ -1,4 +1,4 @@
-# Bug 2603: a paused station gives a new reading with the old scale (open)
+# Bug 2603: a paused station gives a new reading with the old scale
 
 **Found by** an independent test of the core, in [a record](../../testing/a-record-of-b8391fd2.md).
 
@@ -9,6 +9,6 @@ The level and the datum are right. By its code a dam proves the scale itself, so
 
 **Cause.** `DatumChanges::of` in `crates/protocol/src/node/datums.rs` lists only the rosters that change the datum. So a reading may overtake a roster that changes only the scale.
 
-**Fix to try.** List the rosters whose scale differs too. The message need not change.
+**Fix.** It lists every roster that changes the scale. The message is the same.
 
-**Test.** None, since the window is too short for a steady one on real processes.
+**Test.** `o11_a_witness_that_lacks_new_tables_takes_no_reading_on_their_scale`, in the simulator.

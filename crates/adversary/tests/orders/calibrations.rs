@@ -251,7 +251,20 @@ fn l3_a_calibration_neither_hides_a_flood_nor_makes_one() {
 /// No signature covers a datum, so a server gives a reading that of the newest roster that it knows.
 #[test]
 fn o11_a_witness_that_lacks_a_calibration_takes_no_reading_on_its_datum() {
-    let ((mut world, step), id) = (still_river(), STATIONS.end + 3);
+    let (world, step) = still_river();
+    assert_takes_no_reading_without(world, step);
+}
+
+#[test]
+fn o11_a_witness_that_lacks_new_tables_takes_no_reading_on_their_scale() {
+    let (world, step) = still_river();
+    let refit = Calibration { datum: None, ..step.change.calibration().unwrap().into_owned() };
+    assert_takes_no_reading_without(world, Change::from(refit).into());
+}
+
+#[track_caller]
+fn assert_takes_no_reading_without(mut world: World, step: Step) {
+    let id = STATIONS.end + 3;
     world.lose(move |sent, message| {
         sent.to == id && !(STATIONS.contains(&sent.from) && matches!(message, Message::History(_)))
     });

@@ -1,7 +1,7 @@
 //! O11: a reading must not overtake the roster that gives it its datum.
 //!
 //! No signature covers a datum, and a server takes it from its own rosters. So whoever sends readings names
-//! the roster that began their datum, and a node that lacks that roster leaves them gaps. It asks for them
+//! the roster that began their scale, and a node that lacks that roster leaves them gaps. It asks for them
 //! again, like for any other gap, and its position brings it the roster meanwhile (H3).
 //! An answer to a greeting names none, since it brings the rosters itself.
 
@@ -13,18 +13,18 @@ use crate::history::Outcomes;
 use crate::roster::Rosters;
 use crate::wire::Message;
 
-/// The date and the position of each roster that has changed the datum, in order.
+/// The date and the position of each roster that has changed the scale, with or without the datum, in order.
 #[derive(Default)]
 pub(super) struct DatumChanges(Vec<(Epoch, ChainPosition)>);
 
 impl DatumChanges {
     pub fn of(rosters: &Rosters) -> Self {
         let pairs = rosters.since(0).windows(2);
-        let changes = pairs.filter(|pair| pair[0].annex.datum != pair[1].annex.datum);
+        let changes = pairs.filter(|pair| pair[0].annex.scale != pair[1].annex.scale);
         Self(changes.map(|pair| (pair[1].from_epoch, pair[1].position())).collect())
     }
 
-    /// Any readings in the message name the roster of the newest one's datum.
+    /// Any readings in the message name the roster of the newest one's scale.
     pub fn encode(&self, message: &Message) -> Bytes {
         let dated = |outcomes: &Outcomes| {
             let newest = outcomes.signed.iter().map(|(epoch, ..)| *epoch).max()?;
