@@ -1,12 +1,11 @@
 """A station loses power in an outage, and boots on a clock that shows its record's time again."""
 
 import subprocess
-import time
 
 import pytest
 from basincheck.rig import sandbox
 
-from support.system import lack
+from support.system import lack, status_of, wait_for
 from test_last_records_and_clocks import STATION
 from test_record_after_a_clock_is_set_right import pass_a_wave, sleep_until_second
 from test_records_and_clocks import CREST_MM, SENDING_EPOCHS, CrestLost, River
@@ -31,15 +30,16 @@ def demand_the_crest(river: River, waves_mm: tuple[int, int], *, anew: bool, slo
     """The waves come in two minutes. The slow clock shows the first of them twice."""
     if not sandbox.is_available():
         lack("a mount namespace")
-    sleep_until_second(38)
+    sleep_until_second(20)
     with river.without_witnesses():
         river.let_pass(8)
         pass_a_wave(river, waves_mm[0])
         river.kill([STATION])
         sleep_until_second(2)
-        river.clock.set(-14 if slow else 0)
+        river.clock.set(-30 if slow else 0)
         station = boot(river, anew=anew)
-        time.sleep(3)
+        wait_for("its start", lambda: status_of(river.basin.url("/healthz", STATION)))
+        river.let_pass(12)
         pass_a_wave(river, waves_mm[1])
         river.clock.set(0)
     try:

@@ -102,3 +102,4 @@
 | [2152](bug-2152-a-dark-reach-held-up-a-change-of-format.md) | One dark reach held up a change of wire format | See the entry |
 | [2380](bug-2380-the-day-of-proving-a-release.md) | Bugs 2380 to 2382: a station miscounted who had proved a release | See the entry |
 | [2643](bug-2643-three-needless-refusals.md) | Bugs 2643 to 2645: three refusals that stop a runbook | Open |
+| [2604](bug-2604-fleet-shows-no-share-for-a-minute.md) | `fleet` shows `no-share` for a minute after the share has come (open) | See the entry |
