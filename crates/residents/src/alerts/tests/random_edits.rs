@@ -174,7 +174,7 @@ impl Record {
             let (Some(xml), Some(mm)) = (&warning.cap, mark_mm(warning)) else { return false };
             let mut minutes = minute_of(warning)..=minute_of(all_clear);
             element(cap, "references").contains(&full_name(xml))
-                && time_of(xml, "expires") > time_ms(self.posted[at] + 1)
+                && time_of(xml, "expires") > time_of(cap, "sent") + 60_000
                 && !real().any(|it| mark_mm(it) > Some(mm) && minutes.contains(&minute_of(it)))
                 && minutes.all(|it| self.river_mm[it as usize] >= mm - HYSTERESIS_MM)
         })
