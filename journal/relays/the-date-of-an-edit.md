@@ -19,6 +19,9 @@ Bugs 2348, 2350 and 2460 to 2463 crossed an edit of the stages with a datum, a c
 ## The test
 
 `alerts/tests/random_edits.rs` now also starts the relay with a slow clock, once or twice, after 40% of its absences. It allows no all clear while the river has stayed at a warning's stage, and no stage in the feed that no reading has reached since the edit. It found bugs 2520 and 2521.
+It fails within its usual 100 rivers if the carried stage, the feed's corrected date, the saved doubt or the rule for equally severe stages is taken out.
+
+River 1920 shows a difference that stays. If a reading comes between an edit and the feed's first look, the feed begins with that reading, and the notices with the one before. After a further edit, the agency can then be told late of a stage that only the hysteresis held.
 
 ## What it costs
 

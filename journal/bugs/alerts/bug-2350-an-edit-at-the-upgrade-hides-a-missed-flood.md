@@ -10,4 +10,4 @@
 
 **Left.** An edit of `title`, or of `[alerts]` other than `status`, in the same stop. No digest then matches, so nothing shows whether the missed flood was real or an exercise.
 
-**Test.** `an_edit_at_the_upgrade_neither_hides_a_missed_flood_nor_makes_one`.
+**Test.** `an_edit_at_the_upgrade_neither_hides_a_missed_flood_nor_makes_one`. The scene was also run once with the program of 0.3.0. That showed a first fix to be too narrow: a relay of that release which has never posted a notice has saved no `judged_ms`.

@@ -170,7 +170,7 @@ impl Record {
         let cap = all_clear.cap.as_deref().filter(|_| all_clear.stage.is_none())?;
         let is_real = |it: &&Notice| it.kind == Kind::Alert && it.status == AlertStatus::Actual;
         let real = || self.told.iter().filter(is_real);
-        real().find(|warning| {
+        self.told[..at].iter().filter(is_real).find(|warning| {
             let (Some(xml), Some(mm)) = (&warning.cap, mark_mm(warning)) else { return false };
             let mut minutes = minute_of(warning)..=minute_of(all_clear);
             element(cap, "references").contains(&full_name(xml))
@@ -185,7 +185,14 @@ impl Record {
     fn is_grounded(&self, at: usize) -> bool {
         let (notice, minute) = (&self.told[at], self.posted[at]);
         let Some(level_mm) = mark_mm(notice) else { return true };
-        let since = self.in_force(minute).minute.saturating_sub(1);
+        // An edit of only the duty officer's stages is none to the feed.
+        let public = |edit: &Edit| {
+            let marks = edit.marks.iter().filter(|it| it.kind == Kind::Alert);
+            (edit.status, Vec::from_iter(marks.map(|it| (it.name, it.level_mm))))
+        };
+        let loaded = self.edits.iter().rev().filter(|it| it.minute <= minute);
+        let alike = loaded.take_while(|it| public(it) == public(self.in_force(minute)));
+        let since = alike.last().unwrap().minute.saturating_sub(1);
         let covers = |it: &Notice| {
             it.kind == Kind::Alert
                 && it.severity >= notice.severity
