@@ -15,6 +15,9 @@ The older entries that are linked here argue with four witnesses. With five, mos
 | A dam that was paused with all its clocks shows an old level | Choice, where [no hypervisor shows the pause](../dams/a-roster-endorsed-by-the-last.md#a-paused-dam). It looks like a dam whose sources are silent for a second. To ask the witnesses at each poll blinded it in 61 polls of 10,000: [trial](../dams/asking-at-each-poll.md) |
 | A message stands until it expires, after its consumer has changed relays | Forced while the relays cannot reach each other, since CAP ends a message only by its name: [options](../relays/levels-without-reports.md#messages-that-another-relay-has-written). That a relay without a flood does not ask its peers is a choice, which saves a request a second for each reach |
 | A station or witness that has missed a calibration of under 10 m gives new readings on the old datum | Not forced. A gate was built, gave wrong answers with no liar, and [was removed](../relays/proofs-of-a-datum.md#why-it-was-removed) |
+| A cut-off station's levels are misdated or lost after a reboot on a wrong clock, or with two witnesses left | Forced, since nothing is left that could date them: [bug 2565](../bugs/clocks/bug-2565-a-restart-loses-undated-levels.md), [bug 2563](../bugs/clocks/bug-2563-a-slow-clock-outlasts-the-seat.md) |
+| A report goes with the only witness that held it, or with a station's snapshot | Forced for the witness (bug 2122). An attempt for the snapshot failed (bug 1832) |
+| An odd header or a cut row gives a wrong level | Forced where a sound file has the same bytes. [One short rule](../gauges/a-short-rule-for-loggers.md) gave more wrong levels, and [the cures for two other faults](../gauges/two-gauge-faults-that-stay.md) withheld true ones |
 
 ## Stations
 

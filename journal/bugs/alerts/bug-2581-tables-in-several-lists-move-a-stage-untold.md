@@ -7,6 +7,7 @@ After the third list that water reads 106,000 mm. An operator who goes by the fi
 
 **Cause.** `moves` takes each gauge's present table for true. So a gauge that an earlier list has moved counts as unmoved, and no list moves the median.
 
-**Fix.** None yet. To try: give no figure for a list that moves only some of the gauges, and say that the stage moves once most of them have.
+**Fix.** A list that moves no more than half of the gauges foretells no level. It says how far those gauges move, and that the readings follow once half have, in whichever lists.
+A true forecast would need to know whether the earlier lists corrected their gauges or shifted them. The rosters are the same in both cases, so the desk cannot tell.
 
-**Test.** `known_issue_tables_that_come_one_at_a_time_tell_where_the_stage_has_moved`, expected to fail.
+**Test.** The test of a datum's stages in `cli/calibration.rs` demands that such a list foretells nothing. `known_issue_tables_that_come_one_at_a_time_tell_where_the_stage_has_moved` demands the forecast, and is expected to fail.

@@ -7,7 +7,9 @@ use std::ops::Range;
 use std::panic::catch_unwind;
 
 use basin_adversary::sim::Plan;
+use basin_protocol::machine::Status;
 use basin_protocol::roster::{Calibration, Gauge, MIN_STATIONS, Resize};
+use basin_reading::warning::Warning;
 use basin_reading::{Datum, Member, Page, Roster};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -240,7 +242,10 @@ impl Scene {
             let holder = world.rosters.holder_of(oldest, &world.node(*id).member.key);
             let is_it =
                 |lost: &NodeId| holder.is_some_and(|it| it.1 == world.node(*lost).member.key);
-            !self.lost.contains(id) && self.lost.iter().any(is_it)
+            let has_none = |it: Status| it.warnings.contains(&Warning::NoShare);
+            !self.lost.contains(id)
+                && self.lost.iter().any(is_it)
+                && world.node(*id).status().is_some_and(has_none)
         };
         world.seated().into_iter().filter(follows_the_lost).collect()
     }

@@ -261,6 +261,7 @@ fn o11_a_datum_changes_only_once_every_relay_has_its_stages_or_is_excused() {
     list(1, 99_000);
     let said = told(&rig, "plan b list.csv -o it.plan");
     assert!(said.contains("It moves at 1 of 4 gauges, by -1000 to +0 mm"), "{said}");
+    assert!(!said.contains("will read"), "earlier lists may have moved other gauges: {said}");
 }
 
 /// Every gauge gets a table that reads 1 m less, in a list of its own. So the water at each stage reads 1 m less.

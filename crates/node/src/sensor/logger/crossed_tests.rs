@@ -172,6 +172,21 @@ fn no_more_levels_are_wrong_or_withheld_than_is_known() {
 }
 
 #[test]
+#[should_panic(expected = "levels are wrong")]
+fn known_issue_no_odd_header_gives_a_wrong_level() {
+    let [wrong, _] = count(&headers(&["@"], &REPLACED, ""), &LOGGERS, &RIVERS);
+    assert_eq!(wrong, 0, "levels are wrong");
+}
+
+#[test]
+#[should_panic(expected = "levels are withheld")]
+fn known_issue_no_remark_withholds_a_level() {
+    let [wrong, withheld] = count(&harmless(&REMARKS), &LOGGERS, &RIVERS);
+    assert_eq!(wrong, 0);
+    assert_eq!(withheld, 0, "levels are withheld");
+}
+
+#[test]
 fn neither_a_start_of_the_header_nor_a_time_hides_a_new_header() {
     assert_eq!(outcome("level_mm", "seconds,level", "level", RIVERS[3], true), Outcome::Withheld);
     let swapped = headers(&["@"], &["battery_mv,level_mm"], "stage");
