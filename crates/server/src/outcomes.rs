@@ -105,8 +105,13 @@ pub async fn latest(
     tokio::time::timeout(FETCH_WAIT, settled).await.ok();
     // The cache drops its copy of a reading at the last whole second before that epoch's deadline.
     let present_ms = archive.present_ms();
-    let end =
-        archive.epoch_at(present_ms / 1000 * 1000 + 999).min(archive.epoch_at(present_ms) + 1);
+    let after_running = archive.epoch_at(present_ms) + 1;
+    // During a pause, the cache may have had the running epoch from the other relay. This answer would replace it.
+    let end = if api.pauses.has_just_woken() {
+        after_running
+    } else {
+        archive.epoch_at(present_ms / 1000 * 1000 + 999).min(after_running)
+    };
     let may_trail = may_trail(&headers, &archive, end);
     let latest = archive
         .latest()

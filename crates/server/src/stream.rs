@@ -40,13 +40,12 @@ use super::Api;
 use super::answer::{Answer, Cache, Params, Reach, Refusal, parse_number};
 use super::deferring::{FIRST_TRY, ONLY_IF_CURRENT, may_trail, with_gaps_if};
 use super::outcomes::fetch;
+use super::pauses::PAUSED_AFTER;
 use super::queues::{Kind, Queue};
 
 pub const EVENT_STREAM: &str = "text/event-stream";
 /// How long after its deadline an epoch is sent as `unknown`. The promise is 1 s.
 const UNKNOWN_AFTER_MS: u64 = 750;
-/// A stream that wakes so much later than it meant to may have been paused, with news unread.
-const PAUSED_AFTER: Duration = Duration::from_millis(250);
 /// The most events in one write, when a subscriber is behind.
 const BATCH_EPOCHS: u64 = 16;
 /// A follower asks for the outcomes of older ones.

@@ -44,8 +44,11 @@ impl Server {
         // A question about the present fails until its rounds have begun.
         let _ = poll!(unconstrained(work.next()));
         let mut accepting = pin!(connections::accept(listener, offered, threads));
+        let pauses = api.pauses.clone();
+        let mut watching = pin!(pauses.watch());
         loop {
             tokio::select! {
+                () = &mut watching, if api.is_relay() => {}
                 Some(mut next) = successors.recv() => {
                     let added = next.api.inherit(&api);
                     let next_offer;
@@ -88,6 +91,7 @@ impl Api {
     fn inherit(&mut self, last: &Self) -> Vec<Archive> {
         self.order_turns.extend(last.order_turns.clone());
         self.all_events.clone_from(&last.all_events);
+        self.pauses.clone_from(&last.pauses);
         let is_new = |it: &&Archive| !last.archives.contains_key(&it.reach());
         self.archives.values().filter(is_new).cloned().collect()
     }
