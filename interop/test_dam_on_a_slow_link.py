@@ -10,8 +10,6 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-import pytest
-
 from support.basin import small_basin
 from support.cache import nginx
 from support.certificate import write_certificate
@@ -84,6 +82,5 @@ def test_a_dam_behind_a_satellite_has_a_level(tmp_path: Path) -> None:
     start_a_dam(tmp_path, "http")
 
 
-@pytest.mark.xfail(strict=True, raises=NoLevel, reason="three round trips take over 2 s")
-def test_known_issue_a_dam_behind_a_satellite_has_a_level_over_tls(tmp_path: Path) -> None:
+def test_a_dam_behind_a_satellite_has_a_level_over_tls(tmp_path: Path) -> None:
     start_a_dam(tmp_path, "https")

@@ -49,8 +49,7 @@ def sleep_until(at_s: float) -> None:
     time.sleep(max(0, at_s - time.time()))
 
 
-@pytest.mark.xfail(strict=True, raises=Blind, reason="a second stream follows only a reading")
-def test_known_issue_a_hung_relay_costs_the_dam_no_bracket(basin, cache, tmp_path) -> None:
+def test_a_hung_relay_costs_the_dam_no_bracket(basin, cache, tmp_path) -> None:
     with run_dam(tmp_path / "dam", basin.key_pem(), None, [cache]) as dam:
         dam.wait_until(quality=GOOD)
         for name in ("r01-s01", "r01-s02"):
@@ -65,8 +64,7 @@ def test_known_issue_a_hung_relay_costs_the_dam_no_bracket(basin, cache, tmp_pat
             raise Blind(before, after)
 
 
-@pytest.mark.xfail(strict=True, raises=WentBack, reason="the running epoch's reading is not owed")
-def test_known_issue_latest_does_not_go_back_within_an_epoch(basin, cache) -> None:
+def test_latest_does_not_go_back_within_an_epoch(basin, cache) -> None:
     def latest() -> int:
         return get_json(f"{cache}/v1/reaches/r01/latest")["epoch"]
 

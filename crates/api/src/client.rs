@@ -97,6 +97,7 @@ pub struct Client {
     /// Made at its first use, since most programs never need to read the system's certificates.
     https: Arc<OnceLock<legacy::Client<HttpsConnector<Tcp>, Full<Bytes>>>>,
     timeout: Duration,
+    connect_timeout: Duration,
     head: HeadRoom,
     turns: Arc<Mutex<Turns>>,
 }
@@ -127,18 +128,30 @@ impl Client {
 
     /// `timeout` covers a whole request, or the opening of a stream, but not the first lookup of a name.
     pub fn new(timeout: Duration) -> Self {
-        Self::with_room(timeout, HEAD_OF_BASIN)
+        Self::connecting_within(timeout, timeout)
+    }
+
+    /// Likewise, but it gives up sooner on an address that takes no connection.
+    pub fn connecting_within(connect_timeout: Duration, timeout: Duration) -> Self {
+        Self::with_room(connect_timeout, timeout, HEAD_OF_BASIN)
     }
 
     /// Likewise, for a server that is not Basin's, and whose answers may have long heads.
     pub fn for_other_systems(timeout: Duration) -> Self {
-        Self::with_room(timeout, HEAD_OF_OTHERS)
+        Self::with_room(timeout, timeout, HEAD_OF_OTHERS)
     }
 
-    fn with_room(timeout: Duration, head: HeadRoom) -> Self {
+    fn with_room(connect_timeout: Duration, timeout: Duration, head: HeadRoom) -> Self {
         let turns = Turns { per_server: Self::MOST_REQUESTS_PER_SERVER, servers: BTreeMap::new() };
         let (https, turns) = (Arc::default(), Mutex::new(turns).into());
-        Self { http: pooled(tcp(timeout), head), https, timeout, head, turns }
+        Self {
+            http: pooled(tcp(connect_timeout), head),
+            https,
+            timeout,
+            connect_timeout,
+            head,
+            turns,
+        }
     }
 
     /// From now on it and its clones have at most so many requests under way at each server.
@@ -248,9 +261,10 @@ impl Client {
     ) -> Result<Response<Incoming>, ClientError> {
         let request = request.body(Full::new(body)).map_err(|error| transport(&error))?;
         let response = match request.uri().scheme_str() {
-            Some("https") => {
-                self.https.get_or_init(|| pooled(tls(self.timeout), self.head)).request(request)
-            }
+            Some("https") => self
+                .https
+                .get_or_init(|| pooled(tls(self.connect_timeout), self.head))
+                .request(request),
             _ => self.http.request(request),
         };
         response.await.map_err(|error| transport(&error))

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use basin_api::client::Client;
 use basin_api::wire::{PresentJson, RosterTextJson};
 use basin_reading::{SignedPresent, VouchedAnnex};
 use tokio::sync::watch;
@@ -18,8 +17,6 @@ use crate::voucher::Vouched;
 const ASK_EVERY: Duration = Duration::from_secs(60);
 /// The least time between two questions, whatever a source does to prompt them.
 const PAUSE: Duration = Duration::from_millis(500);
-/// A server waits some seconds for a quorum. A late answer only gives a looser bound.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// The voucher waits no longer for the text of an earlier roster.
 const ROSTER_TIMEOUT: Duration = Duration::from_millis(1500);
 /// No reach has more witnesses. It bounds the signatures that a source can make a dam check.
@@ -28,10 +25,10 @@ const MAX_ANSWERS: usize = 16;
 impl Source {
     /// Asks at once, each minute, after each failure, and whenever the dam signals a doubt.
     pub async fn keep_asking(self, mut doubts: watch::Receiver<()>) {
-        let (client, mut logged) = (Client::new(ANSWER_TIMEOUT), None::<Instant>);
+        let mut logged = None::<Instant>;
         loop {
             doubts.mark_unchanged();
-            let asked = self.ask(&client).await;
+            let asked = self.ask().await;
             sleep(PAUSE).await;
             match asked {
                 Ok(()) => _ = timeout(ASK_EVERY - PAUSE, doubts.changed()).await,
@@ -46,8 +43,8 @@ impl Source {
     }
 
     /// Reports whatever it gets: a source that lacks the voucher may still reach the witnesses.
-    async fn ask(&self, client: &Client) -> Result<()> {
-        let (voucher, answers) = tokio::join!(self.fetch_voucher(), self.fetch_answers(client));
+    async fn ask(&self) -> Result<()> {
+        let (voucher, answers) = tokio::join!(self.fetch_voucher(), self.fetch_answers());
         let mut asked = Ok(());
         let answers = answers.map_err(|error| asked = Err(error)).ok();
         let voucher = voucher.map_err(|error| asked = Err(error)).ok();
@@ -55,9 +52,9 @@ impl Source {
     }
 
     pub async fn fetch_voucher(&self) -> Result<Box<Vouched>> {
-        let path = self.path("voucher");
-        let (json, saved_annex) =
-            tokio::join!(self.client.get_json(&self.address, &path), self.fetch_saved_annex());
+        let json = self.client.get_json(&self.address, &self.path("voucher")).await;
+        // Afterwards, so that it finds a connection open: its time is too short for a far one's handshakes.
+        let saved_annex = self.fetch_saved_annex().await;
         let mut vouched = self.pin.check(json?)?;
         vouched.saved_annex = saved_annex.cloned();
         Ok(vouched.into())
@@ -74,10 +71,10 @@ impl Source {
         saved.annex.get()
     }
 
-    async fn fetch_answers(&self, client: &Client) -> Result<(Answers, Generations)> {
+    async fn fetch_answers(&self) -> Result<(Answers, Generations)> {
         let (asked_ms, nonce) = draw_a_nonce();
         let path = self.path(&format!("present?nonce={nonce}"));
-        let answers: Vec<PresentJson> = client.get_json(&self.address, &path).await?;
+        let answers: Vec<PresentJson> = self.client.get_json(&self.address, &path).await?;
         let genuine = (answers.into_iter().take(MAX_ANSWERS).map(SignedPresent::from))
             .filter(|answer| answer.verify(self.pin.reach, nonce).is_ok());
         let (clocks_ms, by_witness) = genuine

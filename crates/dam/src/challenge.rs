@@ -27,6 +27,7 @@ const RETRY: Duration = Duration::from_millis(500);
 const LOG_EVERY: Duration = Duration::from_secs(60);
 
 /// An answer that has not been checked.
+#[derive(Clone)]
 pub struct Answered {
     /// How long this machine had been up when it drew the nonce.
     pub asked_ms: u64,
@@ -126,15 +127,18 @@ impl Source {
         }
     }
 
-    /// The voucher is fetched after the answer, so that it is of the roster which that names.
+    /// The answer is offered at once, since it may expire while a voucher comes over a slow link. It may name a
+    /// newer roster, so it is offered again behind a voucher that was fetched after it.
     async fn challenge(&self, client: &Client, by: Signers) -> Result<()> {
         let (asked_ms, nonce) = draw_a_nonce();
         let path = self.path(&format!("challenge?nonce={nonce}&by={}", by.name()));
         let answer: Option<ChallengeJson> = client.get_json(&self.address, &path).await?;
         let answer = answer.context("the stations have not signed it in time")?.into();
+        let answered = Box::new(Answered { asked_ms, nonce, answer });
+        self.report(News::Challenge(answered.clone())).await?;
         let voucher = self.fetch_voucher().await.ok();
         self.report(News::Witnesses { voucher, answers: None }).await?;
-        self.report(News::Challenge(Answered { asked_ms, nonce, answer }.into())).await
+        self.report(News::Challenge(answered)).await
     }
 }
 

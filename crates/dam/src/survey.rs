@@ -11,27 +11,37 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use basin_api::wire::ReachJson;
 use basin_reading::ReachId;
-use futures_util::future::join_all;
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared, join_all};
 use tokio::time::timeout;
 
+use crate::REQUEST_TIMEOUT;
 use crate::source::{News, Source};
 use crate::voucher::Pin;
 
-/// How long a source that hangs can delay the start.
+/// How long a source that hangs can delay the questions to the others.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-enum Finding {
+#[derive(Clone)]
+pub enum Finding {
     /// The pinned key has signed the voucher of this other reach.
     KeyOf(ReachId),
     /// The source says that it serves only these reaches.
     OnlyOthers(Vec<ReachId>),
 }
 
+/// The first questions to one source. Those to a slow one outlast the survey.
+pub type Examination = Shared<BoxFuture<'static, Option<Finding>>>;
+
+pub fn begin(source: Source) -> Examination {
+    async move { timeout(REQUEST_TIMEOUT, examine(&source)).await.ok().flatten() }.boxed().shared()
+}
+
 /// Fails if the configuration is proved wrong. Returns the complaint if every source denies the reach.
-pub async fn survey(reach: ReachId, sources: &[Source]) -> Result<Option<String>> {
-    let ask = async |source| timeout(PATIENCE, examine(source)).await.ok().flatten();
+pub async fn survey(reach: ReachId, examinations: &[Examination]) -> Result<Option<String>> {
+    let ask = async |examination| timeout(PATIENCE, examination).await.ok().flatten();
     let (mut served, mut denials) = (Vec::new(), 0);
-    for finding in join_all(sources.iter().map(ask)).await.into_iter().flatten() {
+    for finding in join_all(examinations.iter().cloned().map(ask)).await.into_iter().flatten() {
         match finding {
             Finding::KeyOf(other) => {
                 bail!("the `key_file` of {reach} is the key of {other}: correct it, or `reach`")
@@ -45,7 +55,7 @@ pub async fn survey(reach: ReachId, sources: &[Source]) -> Result<Option<String>
     served.sort();
     served.dedup();
     let served = served.join(", ");
-    Ok((denials == sources.len()).then(|| {
+    Ok((denials == examinations.len()).then(|| {
         format!("none of the `sources` of {reach} serves that reach. They serve [{served}]")
     }))
 }

@@ -2,7 +2,7 @@
 
 **Found by** an independent test of dams on slow links.
 
-**How it shows.** The reach has 30 stations. A dam with one source needs under 20 kbit/s. The links had a round trip of 100 ms, and a queue of 2 s.
+**How it showed.** The reach has 30 stations. A dam with one source needs under 20 kbit/s. The links had a round trip of 100 ms, and a queue of 2 s.
 
 | Sources | Rate | The dam |
 |--:|--:|---|
@@ -16,6 +16,10 @@ A second source that gives 500 KB for every request also fills the link. At 128 
 
 **Cause.** The voucher has 7.8 KB, and must come within the 2 s of [bug 2622](bug-2622-no-level-over-tls-and-a-satellite.md). `keep_asking` fetches it from every source each minute, and again half a second after each failure. The bytes of the abandoned answers delay the stream.
 
-**Fix.** None yet. To try: the same longer timeout. Also back off after a failure, and fetch a voucher only if the witnesses name another roster.
+**Fix.** The longer timeout of that bug. In one run of 100 s, a dam at 32 kbit/s had quality 1 after 12 s, kept it, and used 15 kbit/s. With two sources at 64 kbit/s that took 10 s.
 
-**Test.** None. It takes a reach of 30 stations, and a link that drops packets beyond a rate.
+**Not chosen.** To fetch a voucher only when the witnesses name another roster. Endorsements and late vouchers would each need a case of their own.
+
+**Left.** A lying source can still fill a narrow link with long answers, or with its stream. Beside the source of 500 KB answers, at 128 to 1,000 kbit/s, nine dams skipped 18 epochs, and twelve of the old program skipped 18 too. In 18 starts of each, side by side, the median wait for a level was 11.5 s, and the old program's 10.5 s. One of the 18 had none within 35 s, at 128 kbit/s.
+
+**Test.** That of bug 2622 covers the timeout. None has a narrow link, which takes a reach of 30 stations and a link that drops packets beyond a rate.
