@@ -327,8 +327,9 @@ def test_a_source_can_neither_hide_a_change_of_datum_nor_make_up_a_recent_one(
         row = "{epoch},{time_ms},{status},{level_mm},{signature},".format_map
         rows = [row(reading(epoch, 1)) + it for epoch, it in enumerate(datums, 2)]
         history = "\n".join(["epoch,time_ms,status,level_mm,signature,datum", *rows, ""])
-        vouched = witnesses.voucher(SECRET, PERIOD_MS, 1, WITNESSES, "scale 3\ndatum NAVD88\n")
-        return saying(history=[history], voucher=[vouched])
+        before = "generation 0\nfrom_epoch 0\n"
+        annex = f"previous {hashlib.sha256(before.encode()).hexdigest()}\nscale 3\ndatum NAVD88\n"
+        return vouching(saying(history=[history], roster=[{"roster_text": before}]), 1, annex)
 
     honest = relay("", "NAVD88", "NAVD88")
     with pytest.raises(basin_client.MixedDatums):

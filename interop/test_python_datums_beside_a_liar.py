@@ -84,16 +84,13 @@ def test_a_liar_that_gives_every_proof_renames_nothing(changed) -> None:
     ask_for_a_history(*changed, "OLD", "nothing")
 
 
-@pytest.mark.xfail(strict=True, raises=FalseDatum, reason="it takes the source's word")
-def test_known_issue_a_withheld_roster_renames_nothing_in_a_stream(changed) -> None:
+def test_a_withheld_roster_renames_nothing_in_a_stream(changed) -> None:
     resume_a_stream(*changed, "/proofs/roster")
 
 
-@pytest.mark.xfail(strict=True, raises=FalseDatum, reason="it takes the source's word")
-def test_known_issue_a_withheld_roster_hides_no_datum_in_a_history(changed) -> None:
+def test_a_withheld_roster_hides_no_datum_in_a_history(changed) -> None:
     ask_for_a_history(*changed, "NEW", "/proofs/roster")
 
 
-@pytest.mark.xfail(strict=True, raises=FalseDatum, reason="it takes the source's word")
-def test_known_issue_a_withheld_present_hides_no_datum_in_a_history(changed) -> None:
+def test_a_withheld_present_hides_no_datum_in_a_history(changed) -> None:
     ask_for_a_history(*changed, "OLD", "/present")

@@ -3,6 +3,8 @@
 A voucher and the rosters before it prove the datums up to its date. A later reading is on the
 voucher's datum if the witnesses know no later roster when they are asked after it has come, or if
 the stations have reported its epoch on the voucher's scale. Either proof covers all earlier epochs.
+
+No datum is taken on a source's word. Only a reach that shows no sign of a datum needs no proof.
 """
 
 import contextlib
@@ -33,75 +35,66 @@ class ProvedDatums:
     ) -> None:
         self._reach, self._key, self._sources, self._rosters = reach, key, sources, rosters
         self._voucher: Voucher | None = None
-        # The newest epoch that has had a proof, and the newest that has had to do without.
-        self._proved = self._unproved = -1
+        # The newest epoch that has come, that has had a proof, and that has had to do without.
+        self._newest = self._proved = self._unproved = -1
+        self._has_named_one = False
         # At the last question, a witness knew a later roster than the voucher's.
         self._is_outdated = False
 
-    def of_history(self, first: int) -> Callable[[int], list[str | None]]:
-        """The result gives the proved datum of an epoch from `first` on, or an empty list."""
-        is_the_last = self._renew()
-        if (voucher := self._voucher) is None:
-            return lambda _: []
-        starts = self._starts(voucher, first)
+    def note(self, epoch: int, datum: str | None) -> None:
+        """A source has given this epoch's genuine reading, which the next proof then covers too."""
+        self._newest = max(self._newest, epoch)
+        if datum:
+            self._has_named_one = True
 
-        def proved(epoch: int) -> list[str | None]:
-            if voucher.from_epoch <= epoch and not is_the_last:
-                return []
-            return next(([datum] for start, datum in starts if start <= epoch), [])
+    def name(self, reading: Reading) -> Reading:
+        return reading._replace(datum=self.of([reading.epoch])[0])
 
-        return proved
+    def of(self, epochs: list[int], on_doubt: Callable[[], object] = list) -> list[str | None]:
+        """The datums of these readings, which are in order.
 
-    def name(self, reading: Reading, others: list[Reading]) -> Reading:
-        """`others` are the newest readings that the sources have given, which one proof covers too.
-
-        Raises `Unavailable` if the proof that the reading needs does not come.
+        Raises `Unavailable` if their proof does not come. `on_doubt` is called between the tries.
         """
-        newest, deadline = max(it.epoch for it in [reading, *others]), Deadline(VOUCHER_WAIT_S)
-        must_ask = max(self._proved, self._unproved) < reading.epoch
-        while not self._is_proved(reading.epoch):
-            if must_ask and self._prove(newest):
-                self._proved = max(self._proved, newest)
-            elif self._is_proved(reading.epoch):
-                break
-            elif self._takes_the_sources_word(reading, others, deadline):
-                self._unproved = max(self._unproved, newest if must_ask else -1)
-                break
-            elif deadline.has_passed():
-                raise Unavailable(f"nothing proves the datum of epoch {reading.epoch} yet")
-            else:
-                time.sleep(RETRY_S * must_ask)
-                must_ask = True
-        if self._voucher is None:
-            return reading
-        start, datum = self._starts(self._voucher, reading.epoch)[-1]
-        return reading._replace(datum=datum) if start <= reading.epoch else reading
+        self._await_a_proof(epochs[-1], on_doubt)
+        starts = self._starts(epochs[0])
+        return [next(datum for start, datum in starts if start <= it) for it in epochs]
+
+    def _await_a_proof(self, epoch: int, on_doubt: Callable[[], object]) -> None:
+        if self._is_proved(epoch) or (epoch <= self._unproved and self._may_have_none()):
+            return
+        deadline = Deadline(VOUCHER_WAIT_S)
+        while True:
+            newest = max(self._newest, epoch)
+            self._prove(epoch, newest)
+            if self._is_proved(epoch):
+                return
+            # One lying witness can claim a later roster, so that only delays a reading.
+            if self._may_have_none() and (deadline.has_passed() or not self._is_outdated):
+                self._unproved = newest
+                return
+            if deadline.has_passed():
+                raise Unavailable(f"nothing proves the datum of epoch {epoch} yet")
+            time.sleep(RETRY_S)
+            with contextlib.suppress(Unavailable):
+                on_doubt()
+
+    def _may_have_none(self) -> bool:
+        """After one proof it demands the next, or a source could hide the first datum."""
+        is_vouched = self._voucher is not None and self._voucher.datum is not None
+        return not (is_vouched or self._has_named_one or self._proved >= 0)
 
     def _is_proved(self, epoch: int) -> bool:
         it = self._voucher
         return bool(it and (epoch <= self._proved or epoch < it.from_epoch or it.closed_from))
 
-    def _prove(self, epoch: int) -> bool:
+    def _prove(self, epoch: int, newest: int) -> None:
         if self._renew():
-            return True
-        return bool(self._voucher and is_on_its_scale(self._sources, self._voucher, epoch))
-
-    def _takes_the_sources_word(
-        self, reading: Reading, others: list[Reading], deadline: Deadline
-    ) -> bool:
-        """Only if they have never given a proof, as when a reach has been down for long."""
-        if (voucher := self._voucher) is None:
-            return True
-        since = [it for it in [reading, *others] if voucher.scale_from_epoch <= it.epoch]
-        if all(it.datum == voucher.datum for it in since):
-            # One lying witness can claim a later roster, so that only delays a reading.
-            is_credible = deadline.has_passed() or not self._is_outdated
-        else:
-            # An earlier reading says nothing of this one, since the datum may have changed between.
-            is_backed = any(it.datum == voucher.datum for it in since if reading.epoch <= it.epoch)
-            is_renamed = reading.datum != voucher.datum and self._is_outdated
-            is_credible = deadline.has_passed() and is_backed and not is_renamed
-        return self._proved < 0 and is_credible
+            self._proved = max(self._proved, newest)
+        # The newest reports may be on their way, and old ones may have expired.
+        for it in sorted({newest, epoch}, reverse=True):
+            voucher = None if self._is_proved(epoch) else self._voucher
+            if voucher and is_on_its_scale(self._sources, voucher, it):
+                self._proved = max(self._proved, it)
 
     def _renew(self) -> bool:
         """Returns whether the witnesses know no later roster. If so, no source is awaited."""
@@ -138,13 +131,14 @@ class ProvedDatums:
         self._voucher = max(held + offered, key=_place)
         return self._voucher
 
-    def _starts(self, voucher: Voucher, first: int) -> list[tuple[int, str | None]]:
-        """The first epoch and datum of each scale, newest first, back to `first` if it can."""
+    def _starts(self, first: int) -> list[tuple[int, str | None]]:
+        """The first epoch and datum of each scale, newest first, back to that of `first`."""
+        if self._voucher is None:
+            return [(0, None)]
         starts: list[tuple[int, str | None]] = []
-        with contextlib.suppress(Unavailable):
-            for roster in self._rosters.back_from(voucher):
-                if not starts or roster.scale_from_epoch < starts[-1][0]:
-                    starts.append((roster.scale_from_epoch, roster.datum))
-                if starts[-1][0] <= first:
-                    break
-        return starts
+        for roster in self._rosters.back_from(self._voucher):
+            if not starts or roster.scale_from_epoch < starts[-1][0]:
+                starts.append((roster.scale_from_epoch, roster.datum))
+            if roster.scale_from_epoch <= first:
+                return starts
+        raise Unavailable(f"no roster proves the datum of epoch {first}")

@@ -4,8 +4,7 @@ import contextlib
 import logging
 import re
 import time
-from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from datetime import date
 from pathlib import Path
 
@@ -13,12 +12,12 @@ import pandas as pd
 
 from .absences import LAST_EPOCH, Absences
 from .asking import Sources, Unavailable
-from .datums import Datums
+from .datums import on_one_datum
 from .live import Live
 from .lookups import Lookup
 from .proofs import Voucher, check_voucher
 from .proved_datums import ProvedDatums
-from .reading import Outcome, Reading, Status, load_key, verify
+from .reading import Outcome, Reading, Status, datum_of, load_key, verify
 from .reported import Bracket, Unconfirmed, newest_reported
 from .rosters import Rosters
 from .source import LEAST_BYTES_PER_S, Deadline, Source
@@ -37,7 +36,7 @@ log = logging.getLogger(__package__)
 
 
 class Incomplete(Unavailable):
-    """Some epochs may have readings that no source gives. `frame` has those that they do give."""
+    """The sources may lack some readings, or the proof of a datum. `frame` has what they give."""
 
     frame: pd.DataFrame
 
@@ -67,11 +66,15 @@ class Reach:
 
     def latest(self) -> Reading:
         """The newest reading that any source has. It may be old."""
-        readings = self._latest_of_each()
-        return self._datums.name(max(readings, key=lambda reading: reading.epoch), readings)
+        return self._datums.name(max(self._latest_of_each(), key=lambda reading: reading.epoch))
 
     def _latest_of_each(self) -> list[Reading]:
-        return self._sources.ask(lambda source, deadline: self.verify(source.latest(deadline)))
+        return self._sources.ask(lambda source, deadline: self._take(source.latest(deadline)))
+
+    def _take(self, outcome: Outcome) -> Reading:
+        reading = self.verify(outcome)
+        self._datums.note(reading.epoch, reading.datum)
+        return reading
 
     def reported(self) -> Bracket | Unconfirmed | None:
         """Where the river stands now by the stations' own reports, even while nothing is signed."""
@@ -80,30 +83,23 @@ class Reach:
 
     def stream(self, after: int | None = None) -> Iterator[Reading]:
         """Each reading after that epoch, or from now on: once, in order and for ever."""
-        copies: deque[Reading] = deque(maxlen=4 * len(self._sources))
+        for reading in self._in_order(after):
+            yield self._once_proved(reading)
 
-        def verify_a_copy(outcome: Outcome) -> Reading:
-            copies.append(reading := self.verify(outcome))
-            return reading
-
-        for reading in self._in_order(after, verify_a_copy):
-            yield self._once_proved(reading, copies)
-
-    def _once_proved(self, reading: Reading, copies: deque[Reading]) -> Reading:
+    def _once_proved(self, reading: Reading) -> Reading:
         while True:
             try:
-                return self._datums.name(reading, list(copies.copy()))
+                return self._datums.name(reading)
             except Unavailable as error:
                 log.warning("the stream waits: %s", error)
+                time.sleep(RETRY_S)
 
-    def _in_order(
-        self, after: int | None, verify: Callable[[Outcome], Reading]
-    ) -> Iterator[Reading]:
+    def _in_order(self, after: int | None) -> Iterator[Reading]:
         past, began_s = -1, time.monotonic()
         if after is None:
             with contextlib.suppress(Unavailable):
                 past = max(it.epoch for it in self._latest_of_each())
-        for newest in Live(self._streams, verify, after):
+        for newest in Live(self._streams, self._take, after):
             # A liar may replay an old reading. `latest` may be old too, so it is only a floor.
             if newest.epoch <= past:
                 continue
@@ -129,7 +125,6 @@ class Reach:
         query = {"from": first.isoformat(), "to": last.isoformat()}
         query |= {"step": str(step), "unknown": "yes"} if step else {}
         held: dict[int, Reading] = {}
-        datums = Datums(self._vouchers)
 
         span_ms = range(round(first.timestamp() * 1000), round(last.timestamp() * 1000) + 1)
         step_ms = step * 1000 if step else 1
@@ -147,7 +142,7 @@ class Reach:
                 elif status is Status.UNKNOWN:
                     unknown[epoch] = int(row["time_ms"])
                 if status is Status.SIGNED:
-                    datums.note(epoch, row)
+                    self._datums.note(epoch, datum_of(row))
                 is_asked_for = epoch in held and held[epoch].time_ms in span_ms
                 if is_asked_for:
                     its_step = held[epoch].time_ms // step_ms
@@ -164,10 +159,7 @@ class Reach:
         frame = frame.rename_axis("time").loc[first:last]
         # Sources that lack different epochs differ on a step's first.
         frame = frame[~(frame.time_ms // (step * 1000)).duplicated()] if step else frame
-        if len(frame):
-            datums.take_proofs(self._datums.of_history(int(frame.epoch.min())))
-        self._ask_again(datums, datums.doubted(frame, len(self._sources)), query)
-        frame = datums.named(frame)
+        frame = self._with_datums(frame)
         # The newest outcomes may just be on their way.
         due_ms = (time.time() - DISPUTE_S) * 1000
         due_ms = max(due_ms, readings[-1].time_ms if readings else 0)
@@ -196,21 +188,16 @@ class Reach:
             raise error
         return frame
 
-    def _ask_again(self, datums: Datums, doubted: pd.DataFrame, query: dict[str, str]) -> None:
-        """Gets the other sources' word on these rows, which may be newer than their answers."""
-        epochs = set(doubted.epoch)
-
-        def gather(source: Source, deadline: Deadline) -> None:
-            span = {"from": doubted.index[0].isoformat(), "to": doubted.index[-1].isoformat()}
-            for row in source.history(query | span, deadline):
-                if int(row["epoch"]) in epochs and Status(row["status"]) is Status.SIGNED:
-                    datums.note(int(row["epoch"]), row)
-
-        for wait_s in (0, RETRY_S, RETRY_S):
-            if not all(map(datums.is_disputed, epochs)):
-                time.sleep(wait_s)
-                with contextlib.suppress(Unavailable):
-                    self._sources.ask(gather)
+    def _with_datums(self, frame: pd.DataFrame) -> pd.DataFrame:
+        epochs = frame.epoch.tolist()
+        try:
+            # The span's own reports may have expired, and a later reading's prove as much.
+            datums = self._datums.of(epochs, self._latest_of_each) if epochs else []
+        except Unavailable as fault:
+            error = Incomplete(f"the datums of the span are not proved: {fault}")
+            error.frame = frame.drop(columns="datum")
+            raise error from fault
+        return on_one_datum(frame, datums)
 
     def _vouchers(self) -> list[Voucher]:
         return self._sources.ask(
@@ -250,7 +237,7 @@ class Reach:
             outcomes, missed = source.json(leaf, deadline, OUTCOME_BYTES * len(epochs)), set()
             for outcome in outcomes:
                 match Status(outcome["status"]):
-                    case Status.SIGNED if (reading := self.verify(outcome)).epoch in epochs:
+                    case Status.SIGNED if (reading := self._take(outcome)).epoch in epochs:
                         held[reading.epoch] = reading
                     case Status.MISSED:
                         missed.add(outcome["epoch"])

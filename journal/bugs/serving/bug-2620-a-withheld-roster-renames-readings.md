@@ -8,6 +8,11 @@ The client's README says that both calls prove the datum, and that a lying sourc
 
 **Cause.** `ProvedDatums._starts` suppresses `Unavailable`, and returns the scales that it has. For an earlier epoch, `name` and `of_history` then fall back on the source's word.
 
-**Fix.** None yet. To try: let that error through, so that a stream waits and `history` raises `Unavailable`.
+**Fix.** `latest`, `stream` and `history` get their datums from one function, which gives what is proved or raises `Unavailable`. The sources' claims, the vote among them, the second round of questions and the rules for a credible word are deleted.
+Only a reach that shows no sign of a datum is still read without a proof. For an old span, whose reports may have expired, the reports of the latest reading count.
 
-**Test.** `test_known_issue_a_withheld_roster_renames_nothing_in_a_stream` and `test_known_issue_a_withheld_roster_hides_no_datum_in_a_history`, expected to fail.
+**Cost.** A new `Reach` no longer takes a datum unproved. With the witnesses down it needs a source that has reports. A calibrated reach that closed without its stations has no proof since its last voucher once the reports have expired, and `history` gives those levels only in the `frame` of `Incomplete`.
+`test_known_issue_a_reach_closed_without_a_voucher_outlasts_its_reports` shows that. The client could follow the witnesses' proofs of later rosters, if it decoded them.
+To take a datum that every source names was rejected: a client with one source would again rest on that source's word.
+
+**Test.** `test_a_withheld_roster_renames_nothing_in_a_stream` and `test_a_withheld_roster_hides_no_datum_in_a_history`. `test_a_liar_renames_nothing_whatever_it_withholds` tries every set of withheld routes on each call.

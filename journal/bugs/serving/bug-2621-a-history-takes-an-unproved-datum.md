@@ -6,6 +6,6 @@
 
 **Cause.** Unless the witnesses answer now, `of_history` proves nothing from the voucher's date on. It uses neither `_proved` nor the stations' reports. `Datums._claims_of` asks the voucher only where sources differ, and `doubted` only where the span is mixed.
 
-**Fix.** None yet. To try: count the epochs up to `_proved`, try `is_on_its_scale` for the newest row, and raise `Unavailable` for the rest, as `latest` does.
+**Fix.** That of [bug 2620](bug-2620-a-withheld-roster-renames-readings.md): `history` proves its datums as `latest` does.
 
-**Test.** `test_known_issue_a_withheld_present_hides_no_datum_in_a_history`, expected to fail.
+**Test.** `test_a_withheld_present_hides_no_datum_in_a_history`.

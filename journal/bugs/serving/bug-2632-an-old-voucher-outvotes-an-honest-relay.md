@@ -7,6 +7,6 @@ That was so at 5 of 16 changes, and at none of 8 without the lie, or of 8 with e
 
 **Cause.** Without the witnesses' word, `of_history` proves nothing from the voucher's date on. Where the sources then differ, `Datums._claims_of` lets the newest voucher decide, though it may be the one from before the change. The voucher probably comes late when the dead witness is on duty, which was not traced.
 
-**Fix.** None yet. To try: that of [bug 2621](bug-2621-a-history-takes-an-unproved-datum.md). A voucher that the witnesses have not confirmed must decide no epoch from its date on.
+**Fix.** That of [bug 2620](bug-2620-a-withheld-roster-renames-readings.md). An unconfirmed voucher decides no epoch from its date on, so `history` waits for the newer one.
 
-**Test.** None, since the voucher is late only at some changes.
+**Test.** `test_an_old_voucher_does_not_outvote_an_honest_source`.
