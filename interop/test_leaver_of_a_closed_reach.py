@@ -2,15 +2,12 @@
 
 from pathlib import Path
 
-import pytest
-
 from support.system import get_json, wait_for
 from test_lists_with_datums import order, steady, tables, to_datum
 from test_python_client import basin_client
 
 
-@pytest.mark.xfail(strict=True, raises=basin_client.Unavailable, reason="it lacks the voucher")
-def test_known_issue_a_leaver_proves_a_closed_reachs_last_reading(tmp_path: Path) -> None:
+def test_a_leaver_proves_a_closed_reachs_last_reading(tmp_path: Path) -> None:
     with steady(tmp_path, stations=4) as basin:
         (key := tmp_path / "r01.pem").write_bytes(basin.key_pem())
         urls = [basin.url("", it) for it in ("r01-s02", "r01-s01")]

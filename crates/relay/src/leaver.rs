@@ -14,7 +14,7 @@ use basin_api::client::rosters_path;
 use basin_api::wire::{Encoded, ProofJson};
 use basin_archive::Archive;
 use basin_protocol::roster::Rosters;
-use basin_reading::GroupKey;
+use basin_reading::{GroupKey, ReachPhase};
 use futures_util::future::join_all;
 use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
@@ -84,9 +84,16 @@ async fn seek_while_behind(reach: &Arc<Reach>, relays: &[String]) {
 
 async fn attend(reach: Arc<Reach>, source: String) {
     let poll = async {
-        // Nothing follows the last page, and a question in every period would cost data for ever.
+        // No roster follows the last page, and a question in every period would cost data for ever.
         while !(reach.archive.is_final() && reach.archive.keyed().is_some()) {
             match learn_rosters_and_proofs(&reach, &source).await {
+                Ok(()) => sleep(period(&reach)).await,
+                Err(fault) => rest_after(fault, &reach, &source, period(&reach)).await,
+            }
+        }
+        // The closing's voucher may be signed after the last page, or never.
+        for _ in 0..ReachPhase::LINGER_EPOCHS {
+            match voucher::fetch(&reach, &source).await {
                 Ok(()) => sleep(period(&reach)).await,
                 Err(fault) => rest_after(fault, &reach, &source, period(&reach)).await,
             }

@@ -7,6 +7,6 @@ An export from that station, or from a witness that has left, lacks the witnesse
 
 **Cause.** `attend` in `crates/relay/src/leaver.rs` stops asking once it has the last page. The closing's voucher is signed at about the same time, and had come later in each run.
 
-**Fix.** None yet. To try: go on asking while the voucher is lacking, for a limited time, since a reach may close without one.
+**Fix.** After the last page, a leaver asks up to 24 more times for a voucher that it lacks, and again after each restart.
 
-**Test.** `test_known_issue_a_leaver_proves_a_closed_reachs_last_reading`, expected to fail.
+**Test.** `test_a_leaver_proves_a_closed_reachs_last_reading`.
