@@ -7,6 +7,7 @@
 
 **Cause.** The limit on a line rose from 256 KiB to 4 MiB. `parse` in `audit/lines.rs` makes a `Value` of the whole line, which is over 100 times its size.
 
-**Fix.** None yet. To try: allow the greater length only for the string in `datum_proof`, or limit the count of values in a line.
+**Fix.** Both commands refuse an entry of over 4,096 values. A page of 64 stations has under 700. For `verify`, each item of the outermost array and each cell of a frame by columns is an entry.
+`audit` also parses the proofs on one thread, and holds only one batch with an overlong line at a time. `verify` still holds a single string whole, however long it is.
 
-**Test.** `test_known_issue_a_line_of_4_mb_takes_under_200_mb`, expected to fail.
+**Test.** `test_a_line_of_4_mb_takes_under_200_mb` and `test_many_long_lines_take_under_200_mb`.

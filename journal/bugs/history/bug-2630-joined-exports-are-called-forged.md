@@ -6,6 +6,6 @@
 
 **Cause.** `Proof::take` refuses any part after a voucher.
 
-**Fix.** None yet. To try: judge the readings so far at each voucher, and begin a new proof.
+**Fix.** A part that follows a voucher begins a new proof, and each proof is judged against its own export's readings. The file proves no more than its first export that leaves a doubt.
 
-**Test.** None. It takes two pages.
+**Test.** `exports_that_are_joined_are_each_judged_by_their_own_proof`.

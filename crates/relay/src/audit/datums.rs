@@ -102,7 +102,62 @@ pub enum Proved {
     All,
 }
 
-/// The parts of a file's proof so far.
+/// A file that is joined from several exports has a proof at the end of each, for that one's readings.
+#[derive(Default)]
+pub(crate) struct Proofs {
+    newest: Proof,
+    /// The newest reading before the newest proof's last part.
+    reading: Option<SignedReading>,
+    /// The earlier proofs cover the readings before this epoch.
+    first: Epoch,
+    /// What [`Proof::judge`] says of the earlier proofs together.
+    earlier: Option<(Proved, Option<Epoch>)>,
+}
+
+impl Proofs {
+    /// The proof that takes a part which comes after this reading. It judges a finished one first.
+    pub fn unfinished(
+        &mut self,
+        runs: &Runs,
+        reading: Option<SignedReading>,
+    ) -> Result<&mut Proof, AuditError> {
+        if self.newest.end.is_some() {
+            self.earlier = self.judge_through(runs, self.reading.as_ref())?;
+            self.first = self.reading.map_or(0, |it| it.reading.epoch.saturating_add(1));
+            self.newest = Proof::default();
+        }
+        self.reading = reading;
+        Ok(&mut self.newest)
+    }
+
+    /// As [`Proof::judge`]. A file proves no more than its first export that leaves a doubt.
+    pub fn judge(
+        &self,
+        runs: &Runs,
+        last: Option<&SignedReading>,
+    ) -> Result<(Proved, Option<Epoch>), AuditError> {
+        Ok(self.judge_through(runs, last)?.unwrap_or((Proved::Nothing, None)))
+    }
+
+    /// `None` if no reading has come yet.
+    fn judge_through(
+        &self,
+        runs: &Runs,
+        last: Option<&SignedReading>,
+    ) -> Result<Option<(Proved, Option<Epoch>)>, AuditError> {
+        let Some(last) = last.filter(|it| self.first <= it.reading.epoch) else {
+            return Ok(self.earlier);
+        };
+        let own = runs.within(self.first, last.reading.epoch);
+        let (proved, unproved) = self.newest.judge(&own, Some(last))?;
+        Ok(Some(match self.earlier {
+            None | Some((Proved::All, _)) => (proved, unproved),
+            Some((doubt, first_unproved)) => (doubt, first_unproved.or(unproved)),
+        }))
+    }
+}
+
+/// The parts of an export's proof so far.
 #[derive(Default)]
 pub(crate) struct Proof {
     last: Option<Link>,
@@ -183,6 +238,12 @@ impl Runs {
             Some(run) => run.last = next.last,
             None => self.0.push(next),
         }
+    }
+
+    fn within(&self, first: Epoch, last: Epoch) -> Self {
+        let runs = self.0[self.0.partition_point(|it| it.last < first)..].iter();
+        let cut = |it: &Run| Run { first: it.first.max(first), last: it.last.min(last), ..*it };
+        Self(runs.take_while(|it| it.first <= last).map(cut).collect())
     }
 
     pub fn name_a_datum(&self) -> bool {

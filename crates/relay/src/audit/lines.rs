@@ -15,14 +15,16 @@ use crate::Verifier;
 
 /// An export of one page spreads all later rosters over 73 lines, which then hold about 25,000.
 const MAX_LINE_BYTES: u64 = 4 << 20;
+/// A parsed value can take a hundred times the room of its text. The largest page has far fewer.
+pub const MAX_VALUES: usize = 4096;
 /// A batch ends at either of these. Both are about six hours of history.
 const BATCH_BYTES: usize = 1 << 20;
 const BATCH_LINES: usize = 4096;
 
 pub struct Line {
     pub claim: Claim,
-    /// Not yet checked.
-    pub proof: Option<Box<Part>>,
+    /// A [`Part`], not yet parsed or checked.
+    pub proof: Option<Encoded>,
 }
 
 pub enum Claim {
@@ -49,6 +51,11 @@ impl Batch {
             *next_line += 1;
         }
         Ok(true)
+    }
+
+    /// Whether a line has made it so large that the cores cannot each hold such a one.
+    pub fn is_overlong(&self) -> bool {
+        self.text.len() > BATCH_BYTES + BATCH_BYTES / 4
     }
 
     /// The lines that are not blank, with their numbers. Each that is `Ok` is genuine.
@@ -87,15 +94,14 @@ fn parse(line: &[u8], key: &GroupKey) -> Result<Option<Line>, Flaw> {
     if let Some(reading) = bare_reading(line) {
         return Ok(Some(Line { claim: Claim::Outcome(reading), proof: None }));
     }
+    if line.iter().filter(|it| b"{[,".contains(it)).count() > MAX_VALUES {
+        return Err(Flaw::Malformed("it has too many values".into()));
+    }
     let malformed = |error: serde_json::Error| Flaw::Malformed(error.to_string());
     let fields: Value = serde_json::from_slice(line).map_err(malformed)?;
     check_plain(&fields).map_err(|why| Flaw::Malformed(why.into()))?;
-    let part = |field| {
-        let Encoded(json) = Encoded::deserialize(field).ok()?;
-        serde_json::from_slice(&json).ok()
-    };
-    let proof =
-        fields.get(Part::FIELD).map(|it| part(it).ok_or(Flaw::ForgedDatumProof)).transpose()?;
+    let proof = fields.get(Part::FIELD).map(Encoded::deserialize);
+    let proof = proof.transpose().map_err(|_| Flaw::ForgedDatumProof)?;
     // Parsed again from the text, since a `Value` hides a field that is given twice.
     if fields.get("page").is_none() {
         let claim = Claim::Outcome(serde_json::from_slice(line).map_err(malformed)?);

@@ -43,23 +43,28 @@ async fn exported_before(
     server.archive.publish_voucher(rig.group.vouch_for(rig.rosters.get(vouched).unwrap()));
     let word = Word { generation: 2, ..Word::default() };
     rig.hear_the_others(0).say::<5>(std::array::from_fn(|it| (it < answering).then_some(word)));
+    let lines = exported_from(&rig, asked, vouched).await;
+    (rig, lines)
+}
+
+async fn exported_from(rig: &Rig, asked: std::ops::Range<Epoch>, vouched: u64) -> Vec<Value> {
     let export = Export {
         reach: REACH,
         schedule: rig.group.schedule,
         key: rig.group.key(),
-        servers: vec![server.member.http.clone()],
+        servers: vec![rig.witnesses[0].member.http.clone()],
         roster: None,
         closed_from: None,
         rosters: None,
     };
-    let mut text = Vec::new();
+    let (first, mut text) = (rig.first_epoch, Vec::new());
     let asked = first + asked.start..first.saturating_add(asked.end);
     match export.write_pages_of(asked, &mut text, |_, _| {}).await {
         Err(ExportError::UnprovedDatums) if vouched < 2 => {}
         written => assert!(written.is_ok() && vouched >= 2, "{written:?}"),
     }
     let lines = serde_json::Deserializer::from_slice(&text).into_iter().map(Result::unwrap);
-    (rig, lines.collect())
+    lines.collect()
 }
 
 fn verdict(rig: &Rig, extent: Extent, lines: &[Value]) -> Result<Proved, AuditError> {
@@ -105,6 +110,21 @@ async fn no_reading_of_an_export_can_be_put_on_another_datum() {
             assert!(matches!(error, AuditError::FalseDatum(_)), "{from}: {error}");
         }
     }
+}
+
+#[tokio::test]
+async fn exports_that_are_joined_are_each_judged_by_their_own_proof() {
+    let (rig, _) = exported(2, 5).await;
+    let pieces = [exported_from(&rig, 0..1, 2).await, exported_from(&rig, 72..EPOCHS, 2).await];
+    let (first, lines) = (rig.first_epoch, pieces.concat());
+    assert_eq!(verdict(&rig, Extent::Whole, &lines).unwrap(), Proved::All);
+    for epoch in [first + 41, first + 71, first + 72, first + 101] {
+        let lines = renamed(&lines, epoch..epoch + 1, Some("NAP"));
+        let error = verdict(&rig, Extent::Whole, &lines).unwrap_err();
+        assert!(matches!(error, AuditError::FalseDatum(it) if it == epoch), "{error}");
+    }
+    let unconfirmed = [pieces[0].clone(), with_parts(&pieces[1], |it| it.present.clear())].concat();
+    assert_eq!(verdict(&rig, Extent::Whole, &unconfirmed).unwrap(), Proved::Through(first + 100));
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! Claims in JSON: one, an array, or one a line, as Basin or a data frame writes them.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::io::{self, BufReader, Read};
 use std::{fmt, iter, mem};
@@ -7,9 +8,9 @@ use std::{fmt, iter, mem};
 use anyhow::{Context, Error, Result, ensure};
 use basin_api::wire::VoucherWithRosterJson;
 use basin_reading::SignedVoucher;
-use basin_relay::audit::check_plain;
+use basin_relay::audit::{MAX_VALUES, check_plain};
 use basin_relay::in_order::InOrder;
-use serde::de::{self, Deserialize, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde::de::{self, Deserialize, DeserializeSeed, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde_json::{Deserializer, Map, Value, from_value};
 
 use super::Claim;
@@ -72,15 +73,27 @@ type Take<'a> = &'a mut dyn FnMut(Result<Option<Parsed>>) -> Result<()>;
 /// The claims, and then whether the text is sound to its end.
 fn parse_piece(text: &[u8], place: Place) -> (Vec<Result<Option<Parsed>>>, Result<()>) {
     let mut claims = Vec::new();
-    let mut take = |claim| {
-        claims.push(claim);
-        Ok(())
-    };
-    let ending = Deserializer::from_slice(text).into_iter().try_for_each(|value| match value {
-        Ok(Tidied(value)) => take_all_of(value, &mut take),
-        Err(error) => parse_from(place, text, &mut |_| Ok(())).and(Err(error.into())),
+    let mut values = Deserializer::from_slice(text).into_iter();
+    let mut ending = values.try_for_each(|value| {
+        let Tidied(value) = value?;
+        take_all_of(value, &mut keeping(&mut claims))
     });
+    // The slower parser names an error's place in the file, and takes an array of any length.
+    if ending.is_err() {
+        claims.clear();
+        ending = parse_from(place, text, &mut keeping(&mut claims));
+    }
     (claims, ending)
+}
+
+/// It stops at a malformed claim, since nothing after that is looked at.
+fn keeping<T>(claims: &mut Vec<Result<T>>) -> impl FnMut(Result<T>) -> Result<()> {
+    |claim| {
+        let is_sound = claim.is_ok();
+        claims.push(claim);
+        ensure!(is_sound, "malformed");
+        Ok(())
+    }
 }
 
 /// Keeps no array in memory. White space stands in for what came before, so that an error names its place in
@@ -95,7 +108,8 @@ fn parse_from(Place { lines, columns }: Place, text: impl Read, take: Take) -> R
             taken = take(parse(item));
             taken.is_ok()
         };
-        let value = de::Deserializer::deserialize_any(&mut text, Tidier(Some(&mut take_item)));
+        let value = Tidier { take: Some(&mut take_item), values: &Cell::new(0), depth: 0 }
+            .deserialize(&mut text);
         taken?;
         take_all_of(value?, take)?;
     }
@@ -232,12 +246,28 @@ struct Tidied(Value);
 
 impl<'de> Deserialize<'de> for Tidied {
     fn deserialize<D: de::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        from.deserialize_any(Tidier(None)).map(Self)
+        Tidier { take: None, values: &Cell::new(0), depth: 0 }.deserialize(from).map(Self)
     }
 }
 
-/// With a function, it keeps none of an array's items, but gives each to that while it returns true.
-struct Tidier<'a>(Option<&'a mut dyn FnMut(Value) -> bool>);
+struct Tidier<'a> {
+    /// With a function, it keeps none of an array's items, but gives each to that while it returns true.
+    take: Option<&'a mut dyn FnMut(Value) -> bool>,
+    /// How many values the claim has so far, or the cell if this is a frame by columns.
+    values: &'a Cell<usize>,
+    depth: usize,
+}
+
+impl<'de> DeserializeSeed<'de> for Tidier<'_> {
+    type Value = Value;
+
+    fn deserialize<D: de::Deserializer<'de>>(self, from: D) -> Result<Value, D::Error> {
+        if self.values.replace(self.values.get() + 1) == MAX_VALUES {
+            return Err(de::Error::custom("malformed: an entry has too many values"));
+        }
+        from.deserialize_any(self)
+    }
+}
 
 impl<'de> Visitor<'de> for Tidier<'_> {
     type Value = Value;
@@ -271,16 +301,29 @@ impl<'de> Visitor<'de> for Tidier<'_> {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Value, A::Error> {
-        let items = iter::from_fn(|| items.next_element().transpose());
-        let mut items = items.map(|it| it.map(|Tidied(value)| value));
-        let Some(take) = self.0 else { return items.collect() };
+        let Self { take, values, depth } = self;
+        let keeps_none = take.is_some();
+        let mut items = iter::from_fn(|| {
+            if keeps_none {
+                values.set(0);
+            }
+            // An array's item is no frame, so it counts as deeper than a column.
+            items.next_element_seed(Tidier { take: None, values, depth: depth + 2 }).transpose()
+        });
+        let Some(take) = take else { return items.collect() };
         while items.next().transpose()?.is_some_and(&mut *take) {}
         Ok(Value::Array(Vec::new()))
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Value, A::Error> {
         let mut fields = Map::new();
-        while let Some((name, Tidied(value))) = entries.next_entry::<String, _>()? {
+        let Self { values, depth, .. } = self;
+        while let Some(name) = entries.next_key::<String>()? {
+            let is_a_cell = depth == 1 && name.parse::<u64>().is_ok();
+            if is_a_cell {
+                values.set(0);
+            }
+            let value = entries.next_value_seed(Tidier { take: None, values, depth: depth + 1 })?;
             if fields.contains_key(&name) {
                 return Err(de::Error::custom(format!("malformed: duplicate field {name:?}")));
             }
