@@ -3,7 +3,7 @@
 import contextlib
 import re
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 
@@ -11,7 +11,7 @@ import pandas as pd
 import pytest
 
 from support.basin import SmallBasin
-from support.system import free_port, wait_for
+from support.system import free_port, get_json, status_of, wait_for
 from test_lists_with_datums import order, steady, to_datum
 from test_lying_relays import relay_that
 from test_python_client import basin_client
@@ -39,7 +39,9 @@ def key_file(basin: SmallBasin) -> Path:
 
 
 @contextlib.contextmanager
-def beside_a_liar(basin: SmallBasin, name: str, withheld: str) -> Iterator[basin_client.Reach]:
+def beside_a_liar(
+    basin: SmallBasin, name: str, withheld: str, relents: Callable[[], bool] = lambda: False
+) -> Iterator[basin_client.Reach]:
     """The liar calls both datums by that name. The honest source is down."""
 
     def rename(path: str, body: bytes) -> bytes:
@@ -47,7 +49,7 @@ def beside_a_liar(basin: SmallBasin, name: str, withheld: str) -> Iterator[basin
         return re.sub(rb'(?<=[",])(OLD|NEW)\b', name.encode(), body) if has_levels else body
 
     def refuse(request: BaseHTTPRequestHandler) -> bool:
-        if is_refused := has_proved and withheld in request.path:
+        if is_refused := has_proved and withheld in request.path and not relents():
             request.send_error(503)
         return is_refused
 
@@ -60,13 +62,15 @@ def beside_a_liar(basin: SmallBasin, name: str, withheld: str) -> Iterator[basin
 
 
 def resume_a_stream(basin: SmallBasin, old: dict, withheld: str) -> None:
-    """The stream may wait for a proof."""
-    given = []
-    with beside_a_liar(basin, "NEW", withheld) as reach:
+    """The stream may wait for a proof, and goes on once that comes."""
+    given, relents = [], threading.Event()
+    with beside_a_liar(basin, "NEW", withheld, relents.is_set) as reach:
         stream = reach.stream(after=old["epoch"] - 1)
         (taker := threading.Thread(target=lambda: given.append(next(stream)), daemon=True)).start()
         taker.join(10)
-    if given and given[0].datum != "OLD":
+        relents.set()
+        wait_for("the reading", lambda: given)
+    if given[0].datum != "OLD":
         raise FalseDatum(given)
 
 
@@ -94,3 +98,12 @@ def test_a_withheld_roster_hides_no_datum_in_a_history(changed) -> None:
 
 def test_a_withheld_present_hides_no_datum_in_a_history(changed) -> None:
     ask_for_a_history(*changed, "OLD", "/present")
+
+
+def test_a_relay_that_lacks_flood_stages_has_still_caught_up(changed) -> None:
+    """After a recovery, a stream goes on only if every source says so."""
+    basin, _ = changed
+    status = basin.url("/v1/reaches/r01/status")
+    wait_for("a failing health check", lambda: status_of(basin.url("/healthz")) == 503)
+    wait_for("the warning", lambda: "cannot_warn" in get_json(status).get("warning_codes", []))
+    wait_for("a relay that has caught up", lambda: get_json(status)["caught_up"])

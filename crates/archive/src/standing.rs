@@ -26,7 +26,7 @@ use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use basin_api::wire::ReachJson;
-use basin_reading::warning::Warning;
+use basin_reading::warning::{Code, Warning};
 use basin_reading::{Epoch, GroupKey, Outcome, Page, ReachId};
 
 use crate::{Archive, lock, since_boot};
@@ -171,8 +171,13 @@ impl Archive {
         self.standing().was_current.load(Relaxed)
     }
 
-    /// Whether clients can rely on it, for the present and for history.
+    /// Whether clients can rely on it, for readings and for alerts.
     pub fn is_healthy(&self) -> bool {
+        self.has_reliable_readings() && self.fault().is_none()
+    }
+
+    /// Whether clients can rely on its readings, for the present and for history.
+    pub fn has_reliable_readings(&self) -> bool {
         let (status, was_whole) = (self.status(), &self.standing().was_whole);
         if !self.lacks_no_news() {
             return false;
@@ -188,7 +193,7 @@ impl Archive {
             && !self.is_stranded()
             && !status.is_off_duty
             && (status.caught_up || self.holds_the_end())
-            && self.fault().is_none()
+            && lock(&self.standing().faults).values().all(|it| it.code() == Code::CannotWarn)
     }
 
     fn lacks_only_what_a_recovery_left(&self) -> bool {

@@ -156,13 +156,17 @@ pub async fn reports(State(api): State<Arc<Api>>, Params(named): Params<Named>) 
 
 pub async fn status(State(api): State<Arc<Api>>, Reach(archive): Reach) -> Response {
     api.refresh([&archive]).await;
-    let (status, recent, warnings) = (archive.status(), Recent::of(&archive), warnings(&archive));
+    let (status, recent, mut warnings) =
+        (archive.status(), Recent::of(&archive), warnings(&archive));
+    // Unlike other faults, this one does not show in `caught_up`.
+    let cannot_warn = archive.fault().filter(|it| it.code() == Code::CannotWarn);
+    warnings.extend(cannot_warn.filter(|it| !warnings.contains(it)));
     let (warnings, warning_codes) = worded(&warnings);
     let documents = status.documents.iter();
     let documents = documents.map(|(name, text)| Some((name.to_string(), text.parse().ok()?)));
     Cache::Seconds(1).on(Json(StatusJson {
         reach: archive.reach(),
-        caught_up: archive.is_healthy(),
+        caught_up: archive.has_reliable_readings(),
         stations_heard: status.stations_heard,
         stations: archive.roster_in_force().map_or(0, |roster| roster.stations.len()),
         recent_epochs: recent.epochs,

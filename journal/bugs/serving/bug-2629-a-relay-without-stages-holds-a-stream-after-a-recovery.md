@@ -6,6 +6,7 @@
 
 **Cause.** `left_by_a_recovery` demands `caught_up` in `status`. That is `is_healthy`, which is false beside any fault, such as `cannot_warn`.
 
-**Fix.** None yet. To try: let the client go by `latest` and `roster`, which the relay refuses unless it is current, or keep faults of the alerts out of `caught_up`.
+**Fix.** Faults of the alerts no longer count in `caught_up` of `status`, whose `warnings` name them. `/healthz` and `basin_caught_up` still fail for them.
+To let the client go by `latest` and `roster` was rejected. A relay answers those while it still copies its history, so the stream could skip a reading.
 
-**Test.** None. It would take two minutes.
+**Test.** `test_a_relay_that_lacks_flood_stages_has_still_caught_up`.
