@@ -1,0 +1,11 @@
+# Bug 2742: a switched directory of settings judges the past
+
+**Found by** an independent test of the dating of edits.
+
+**How it shows.** `residents.toml` lies behind a link `current`. The relay misses a crest, and the operator then points the link at another directory, as a rollback does. A raised stage hides the missed `Major`, and a lowered one gives a false `Major` that is `Actual`. With a copy of the same text, neither happens. That breaks P131, and is new since 80cb47d6. The design names a like cost for a changed `residents` key, but the runbook does not.
+
+**Cause.** `time_since_a_change` sees the file and a link to it, but no link or directory on the way.
+
+**A fix to try.** That of bug 2741 covers a file that is older than the absence. For a newer one, take the latest change of every link on the path.
+
+**Test.** `test_known_issue_a_switched_directory_hides_no_flood` and `test_known_issue_a_switched_directory_makes_no_flood` are expected to fail.
