@@ -20,6 +20,8 @@ A second source that gives 500 KB for every request also fills the link. At 128 
 
 **Not chosen.** To fetch a voucher only when the witnesses name another roster. Endorsements and late vouchers would each need a case of their own.
 
-**Left.** A lying source can still fill a narrow link with long answers, or with its stream. Beside the source of 500 KB answers, at 128 to 1,000 kbit/s, nine dams skipped 18 epochs, and twelve of the old program skipped 18 too. In 18 starts of each, side by side, the median wait for a level was 11.5 s, and the old program's 10.5 s. One of the 18 had none within 35 s, at 128 kbit/s.
+**Left.** A lying source can still fill a narrow link with long answers, or with its stream. Beside the source of 500 KB answers, at 128 to 1,000 kbit/s, the fix seems to cost more: 18 dams had no level for 25% of 110 s and skipped 42 epochs, and 18 of the old program beside them 16% and 35. Single dams vary widely, and at 1,000 kbit/s none lost its level once it had one.
+In 18 further starts of each, the median wait for a level was 11.5 s, and the old program's 10.5 s. One of the 18 had none within 35 s, at 128 kbit/s.
+The likely cause is that the liar's `voucher` and `latest` now flow for 10 s and not 2. To try: give a source only 2 s for those while its own stream is down and another's is up. A cap on their size would have to allow for 64 stations and an endorsement.
 
 **Test.** That of bug 2622 covers the timeout. None has a narrow link, which takes a reach of 30 stations and a link that drops packets beyond a rate.
