@@ -69,12 +69,16 @@ impl Teller {
         (self.word.clone(), witnesses)
     }
 
-    /// A new fault is told at once, whatever the debt. That is bounded too, because the fault cannot
+    /// A gauge's new fault is told at once, whatever the debt. That is bounded too, because the fault cannot
     /// begin again until its end has been told, which waits for the allowance.
+    ///
+    /// With a share it is the lack that waits, and its end that is told at once. The witnesses see for themselves
+    /// who has not confirmed a sharing, but they believe a station that says it has no share.
     fn is_due(&self, Word { vitals: new, lacks_share }: &Word) -> bool {
         let old = &self.word.vitals;
-        let has_new_fault = (new.gauge_fault.is_some() && old.gauge_fault.is_none())
-            || (*lacks_share && !self.word.lacks_share);
+        let has_new_fault = new.gauge_fault.is_some() && old.gauge_fault.is_none();
+        let has_new_share = self.word.lacks_share && !lacks_share;
+        let has_new_lack = *lacks_share && !self.word.lacks_share;
         let has_new_text = (&new.version, &new.gauge_fault, &new.warnings)
             != (&old.version, &old.gauge_fault, &old.warnings);
         // Figures age quickly just after a start, and while a disk is filling fast.
@@ -82,10 +86,10 @@ impl Teller {
             new.up_s / 4 > old.up_s.max(4) || new.disk_free_mb < old.disk_free_mb / 2;
         // Half of the debt is kept for taking a complaint back, or a mended reach would need work
         // for minutes more.
-        let is_mended = (self.word.lacks_share && !lacks_share)
-            || new.warnings().count() < old.warnings().count();
+        let is_mended = new.warnings().count() < old.warnings().count();
         has_new_fault
-            || (is_mended && self.debt_bytes < MAX_DEBT_BYTES)
+            || has_new_share
+            || ((is_mended || has_new_lack) && self.debt_bytes < MAX_DEBT_BYTES)
             || ((has_new_text || has_new_figures) && self.debt_bytes < MAX_DEBT_BYTES / 2)
             || (self.epoch >= self.word_epoch + REFRESH_EPOCHS && self.debt_bytes < MAX_DEBT_BYTES)
     }

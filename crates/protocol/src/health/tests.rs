@@ -239,6 +239,21 @@ fn a_missing_share_is_told_at_once_after_a_start_and_otherwise_in_its_second_epo
 }
 
 #[test]
+fn a_share_that_has_come_is_told_at_once_though_the_allowance_is_spent() {
+    let (mut teller, mut known, mut bytes) = (Teller::default(), Word::default(), 0);
+    for epoch in 1000..1000 + 17_280 {
+        let lacks_share = epoch % 10 < 3;
+        let (word, to) = teller.tell(epoch, sound(), lacks_share, witnesses(5));
+        bytes += to.len() as u64 * (encode(&word).len() as u64 + PACKETS_BYTES);
+        known = if to.len() == 5 { word } else { known };
+        assert!(lacks_share || !known.lacks_share, "{epoch}");
+    }
+    assert_eq!(bytes.div_ceil(17_280), 17);
+    let mut tell = |epoch| teller.tell(epoch, sound(), true, witnesses(5)).0.lacks_share;
+    assert!((18_280..18_280 + 130).any(&mut tell), "a lasting lack is never told");
+}
+
+#[test]
 fn the_witnesses_know_of_each_fault_at_once_though_the_allowance_is_spent() {
     let vitals = |epoch: Epoch| if epoch.is_multiple_of(15) { broken("refused") } else { sound() };
     assert_eq!(bytes_per_epoch(7, |_, epoch| vitals(epoch)), 17);
