@@ -135,3 +135,25 @@ async fn a_relay_gets_old_reports_back_from_one_that_only_the_witnesses_name() {
     until_holding(&relay, crest, 30).await;
     assert_eq!(relay.archive.reports(other), [], "two liars choose whom it asks");
 }
+
+/// A thousand new reports in an hour renew a removal's wait for a witness that has not given everything (R4).
+#[tokio::test]
+#[should_panic(expected = "liars renew the wait")]
+async fn known_issue_two_lying_stations_and_a_witness_cannot_renew_the_wait_for_copying() {
+    let mut rig = with_two_weeks();
+    rig.witnesses.iter().for_each(|it| it.archive.keep_spare_reports(30));
+    rig.start(0..2);
+    rig.witnesses[..2].iter().for_each(|it| it.record(&[rig.group.reading(rig.group.now())]));
+    let (liar, copying) = (&rig.witnesses[0], Copying::new(rig.witnesses[1].archive.clone()));
+    let mut renewals = 0;
+    for first in [1, 501].map(|it| rig.first_epoch + it) {
+        let invent =
+            |epoch| reports(&rig, epoch, 1..=2, 1000).into_iter().map(move |it| (epoch, it));
+        let (invented, before) =
+            (Vec::from_iter((first..first + 500).flat_map(invent)), copying.gains());
+        liar.archive.adopt_late_reports(&invented).unwrap();
+        copying.take_from(&client(), &rig.rosters, &liar.member.http).await.unwrap();
+        renewals += (copying.gains() - before) / 1000;
+    }
+    assert!(renewals < 2, "liars renew the wait");
+}
