@@ -1,4 +1,4 @@
-# Bug 2601: a reboot on a slow clock costs a crest of the outage (open)
+# Bug 2601: a reboot on a slow clock costs a crest of the outage
 
 **Found by** an independent test of the core, beside the fix of [bug 2362](bug-2362-a-clock-that-is-set-right-merges-minutes.md).
 
@@ -11,6 +11,10 @@ The known issues name only levels that were taken on a wrong clock before the re
 **Cause.** `keep` in `crates/protocol/src/station/record.rs` sets an entry apart only if it has a stamp by another clock. `load` drops the stamps of an earlier boot, so those entries count as rivals of the new ones.
 A lower new level is not saved. A higher one displaces the old crest, and `date` then moves it to its true minute.
 
-**Fix to try.** While nobody has borne the clock out, treat every unsigned entry without a stamp of this boot as apart. `thin_out` already merges a minute that was truly the same.
+**Fix.** While nobody has borne the clock out, an entry without a stamp counts as one by another clock, so it is no rival. If it has the new level's very epoch, it stays, and the new level is saved with only its time by the boot clock.
+`thin_out` merges a minute that was truly the same. It now drops an unsigned second entry that is not above the first, or a second reboot would send more levels under the slow clock's dates than before.
 
-**Test.** `interop/test_record_after_a_reboot.py` has two expected failures, and four controls. It gives the station another boot's id in a mount namespace.
+**Cost.** If the station reboots once more before it is in touch, it loses the levels that found their epoch taken, at most two in a minute. The levels of the neighbouring epochs stay.
+
+**Test.** `both_crests_outlast_a_reboot_on_a_clock_that_repeats_the_record`, in the simulator. It replaces `interop/test_record_after_a_reboot.py`, which placed its waves by the wall clock and failed once on busy cores.
+It has the same six scenes, each with the second crest just before, in and just after the first one's epoch. It also demands that every report has its true date.

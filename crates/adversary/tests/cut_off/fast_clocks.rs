@@ -138,3 +138,49 @@ fn a_restart_of_the_program_loses_no_level_that_only_the_boot_clock_can_date() {
     let last = world.run_epochs(16).end - 1;
     assert!(signed.borrow().all.contains_key(&last));
 }
+
+/// A cut-off station records a crest, and boots a minute later. The second crest comes `gap` epochs after the first.
+/// Returns the late reports, after it has checked that each has the level of its true epoch.
+fn crests_around_a_reboot(crests_mm: [i32; 2], gap: u64, slow_ms: i64, reboots: bool) -> Vec<i32> {
+    let mut world = World::signing(Plan::of(6, 5));
+    world.set_gauge(STATION, |_| Some(1000));
+    let (signed, schedule) = (watch(&mut world), world.charter.schedule);
+    cut_off(&mut world);
+    world.run_epochs(8);
+    while schedule.tick_ms(world.epoch()) % 60_000 >= schedule.period_ms {
+        world.run_epochs(1);
+    }
+    let first = world.epoch() + 8;
+    let crests = BTreeMap::from([(first, crests_mm[0]), (first + gap, crests_mm[1])]);
+    let level_mm = move |epoch| crests.get(&epoch).copied().unwrap_or(1000);
+    for _ in 0..3 * MINUTE_EPOCHS {
+        if world.epoch() == first + 4 {
+            world.crash(STATION);
+            world.set_clock(STATION, -slow_ms);
+            if reboots { world.restart(STATION) } else { world.restart_without_a_boot(STATION) }
+        }
+        let now_mm = level_mm(world.epoch());
+        world.set_gauge(STATION, move |_| Some(now_mm));
+        world.run_epochs(1);
+    }
+    world.set_clock(STATION, 0);
+    reconnect(&mut world);
+    world.run_epochs(16);
+    let late = &signed.borrow().late;
+    assert!(late.iter().all(|(epoch, mm)| level_mm(*epoch) == *mm), "{first}, {gap}: {late:?}");
+    late.values().copied().collect()
+}
+
+/// The slow clock shows both crests in one minute, and with a gap of 12 in one epoch.
+#[test]
+fn both_crests_outlast_a_reboot_on_a_clock_that_repeats_the_record() {
+    for (slow_ms, reboots) in [(0, true), (60_000, false), (60_000, true)] {
+        for crests_mm in [[7000, 8000], [8000, 7000]] {
+            for gap in [11, 12, 13] {
+                let late = crests_around_a_reboot(crests_mm, gap, slow_ms, reboots);
+                let case = (slow_ms, reboots, crests_mm, gap);
+                assert!(crests_mm.iter().all(|it| late.contains(it)), "{case:?}: {late:?}");
+            }
+        }
+    }
+}

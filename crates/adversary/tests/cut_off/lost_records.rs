@@ -41,3 +41,26 @@ fn known_issue_a_station_that_reboots_on_a_clock_before_its_last_report_keeps_it
     assert!(dates.iter().all(|it| *it == crest), "the crest has a false date");
     assert!(dates.len() >= 3, "the crest is lost");
 }
+
+/// The mark says that it has taken levels up to the fast clock's date, so no earlier epoch counts as sampled once.
+#[test]
+#[should_panic(expected = "the crest is lost")]
+fn known_issue_a_station_that_is_put_back_keeps_its_record_after_a_fast_clock() {
+    let mut world = World::signing(Plan::of(6, 5));
+    let (signed, stored) = (watch(&mut world), watch_the_crest(&mut world));
+    world.set_clock(STATION, DAY_MS as i64);
+    world.run_epochs(8);
+    world.set_clock(STATION, 0);
+    let last = world.run_epochs(20).end - 1;
+    assert!(signed.borrow().all.contains_key(&last), "it does not report again");
+    signed.borrow_mut().late.clear();
+    cut_off(&mut world);
+    flood(&mut world);
+    let old = world.node(STATION).disk.clone();
+    reconnect(&mut world);
+    assert!(world.run_until(60_000, |_| !signed.borrow().late.is_empty()));
+    assert!(stored.borrow().is_empty());
+    world.restart_after(STATION, Loss::PutBack, old);
+    world.run_epochs(30);
+    assert!(stored.borrow().len() >= 3, "the crest is lost");
+}

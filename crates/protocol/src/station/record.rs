@@ -237,24 +237,25 @@ impl Record {
             return None;
         }
         let entries = self.hours.entry(hour).or_default();
-        let is_apart = |it: &&Stamp| stamp.is_some_and(|new| new.is_by_another_clock(it, schedule));
-        let stamps = self.stamps.get(&hour).into_iter().flatten();
-        let apart = BTreeMap::from_iter(stamps.filter(is_apart).map(|it| (it.epoch, *it)));
-        let is_a_rival =
-            |it: &&Entry| minute(it) == minute(&entry) && !apart.contains_key(&it.epoch);
+        let stamp_of = |it: &Entry| self.stamps.get(&hour)?.iter().find(|of| of.epoch == it.epoch);
+        let is_apart = |it: &Entry| {
+            stamp.is_some_and(|new| new.may_be_by_another_clock(stamp_of(it), schedule))
+        };
+        let is_a_rival = |it: &&Entry| minute(it) == minute(&entry) && !is_apart(it);
         let same_minute = Vec::from_iter(entries.iter().filter(is_a_rival));
         let highest = same_minute.iter().max_by_key(|it| it.stage_mm).map(|it| **it);
         if highest.is_some_and(|it| it.stage_mm >= entry.stage_mm) {
             return None;
         }
         // An epoch has room for one entry. The higher has it, since the other does not outlast a boot.
-        if let Some((stamp, other)) = stamp.zip(apart.get(&entry.epoch))
-            && let Some(held) = entries.iter().find(|it| it.epoch == entry.epoch)
+        // But one without a stamp stays, since nothing could date it again.
+        if let Some(stamp) = stamp
+            && let Some(held) = entries.iter().find(|it| it.epoch == entry.epoch && is_apart(it))
         {
-            if entry.stage_mm <= held.stage_mm {
+            let Some(other) = stamp_of(held).filter(|_| held.stage_mm < entry.stage_mm) else {
                 self.adrift.note(stamp.after, stamp.taken_ms, entry.stage_mm);
                 return None;
-            }
+            };
             self.adrift.note(other.after, other.taken_ms, held.stage_mm);
         }
         let is_full = same_minute.len() >= LateReports::MAX_PER_MINUTE
@@ -386,7 +387,9 @@ impl Record {
 fn thin_out(schedule: Schedule, entries: &mut Vec<Entry>) {
     let minute = |it: &Entry| LateReports::minute_of(schedule, it.epoch);
     let kept = entries.chunk_by(|a, b| minute(a) == minute(b)).flat_map(|all| {
-        [all[0]].into_iter().chain(all[1..].iter().copied().max_by_key(|it| it.stage_mm))
+        let counts = |it: &Entry| it.is_signed() || all[0].stage_mm < it.stage_mm;
+        let highest = all[1..].iter().copied().filter(counts).max_by_key(|it| it.stage_mm);
+        [all[0]].into_iter().chain(highest)
     });
     *entries = kept.collect();
 }

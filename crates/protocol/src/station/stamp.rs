@@ -26,8 +26,10 @@ pub struct Stamp {
 }
 
 impl Stamp {
-    /// Whether the wall clock was set between the two, so that one minute by it is two in truth.
-    pub fn is_by_another_clock(&self, other: &Self, schedule: Schedule) -> bool {
+    /// Whether the wall clock may have been set between the two, so that one minute by it is two in truth.
+    /// An entry without a stamp may be of an earlier boot, whose time a slow clock shows again.
+    pub fn may_be_by_another_clock(&self, other: Option<&Self>, schedule: Schedule) -> bool {
+        let Some(other) = other else { return self.may_be_slow };
         let [ours, theirs] = [(self, other), (other, self)]
             .map(|(a, b)| schedule.tick_ms(a.epoch).saturating_add(b.taken_ms));
         ours.abs_diff(theirs) > LAG_PERIODS * schedule.period_ms
