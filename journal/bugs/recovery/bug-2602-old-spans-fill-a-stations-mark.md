@@ -15,6 +15,12 @@ So `is_once` is false for the whole outage, and `send` drops each unsigned entry
 
 **Fix.** The newer half of the spans is spared, and the shortest of the others goes. To drop the oldest would let a flapping link push out the outage that is still being sent.
 
-**The fast clock stays open,** and no fix was built. It takes a clock that was ahead, and then an outage and an old disk, all before that wrong date comes. The mark cannot tell which epochs below `before` were never used, so it would need a second range.
+**The fast clock stays open,** since its fix needs a new format of the mark. It takes a clock that was ahead, and then an outage and an old disk, all before that wrong date comes.
+The mark cannot tell an epoch below `before` that was never used from one that was struck.
+
+- **A second range works.** "Let a station's mark name the epochs that a fast clock skipped" saves the longest run that a clock has jumped over. With it the crest arrived in the simulator, and four other tests of old disks passed. It adds a field to the mark, so it was removed again. It has no reader for the present marks, and no random test yet.
+- **That range cannot live in memory.** The step that sets the clock right makes the node start afresh.
+- **`before` cannot simply go back.** A disk from the fast clock's time has unsigned entries of future epochs. If a later outage recorded and sent those epochs, that disk would sign them a second time.
 
 **Test.** `interop/test_record_after_many_outages.py`, where the fast clock is expected to fail, and `a9_an_outage_counts_after_any_number_of_longer_ones_and_through_a_flapping_link`.
+The simulator shows the fast clock in `known_issue_a_station_that_is_put_back_keeps_its_record_after_a_fast_clock`.

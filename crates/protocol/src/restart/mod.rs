@@ -345,7 +345,6 @@ impl Recovery {
             if reported_before > 0 {
                 // It names the open epoch or the next, and the station may report either.
                 mark.sampled.strike(reported_before.saturating_sub(2), reported_before - 1);
-                mark.sampled.pass(reported_before);
             }
             mark.signed_before = mark.signed_before.max(at.permitted_before());
             return mark.writes();

@@ -18,8 +18,6 @@ pub struct Sampled {
     before: Epoch,
     /// In order. An epoch that is left out may have had two levels.
     once: Vec<Span>,
-    /// The longest run of epochs that a clock has jumped over, and that have had no level since.
-    skipped: std::ops::Range<Epoch>,
 }
 
 impl Sampled {
@@ -29,21 +27,8 @@ impl Sampled {
 
     /// The record has taken a level for this epoch.
     pub fn add(&mut self, epoch: Epoch) {
-        if self.skipped.contains(&epoch) {
-            let at = self.once.partition_point(|it| it.last < epoch);
-            match self.once[..at].last_mut().filter(|it| it.last + 1 == self.skipped.start) {
-                Some(span) => span.last = epoch,
-                None => self.once.insert(at, Span::one(epoch)),
-            }
-            self.skipped.start = epoch + 1;
-            return self.shorten();
-        }
         if epoch < self.before {
             return self.strike(epoch, epoch);
-        }
-        // A jump leaves the span as it is, since the skipped epochs may still get their one level.
-        if epoch - self.before > self.skipped.end.saturating_sub(self.skipped.start).max(12) {
-            (self.skipped, self.before) = (self.before..epoch, epoch);
         }
         match self.once.last_mut().filter(|it| it.last + 1 == self.before) {
             Some(span) => span.last = epoch,
@@ -62,15 +47,7 @@ impl Sampled {
         };
         self.once = self.once.iter().copied().flat_map(outside).collect();
         self.before = self.before.max(last + 1);
-        if first < self.skipped.end {
-            self.skipped.start = self.skipped.start.max(last + 1);
-        }
         self.shorten();
-    }
-
-    /// The station reports this epoch, so what was skipped before it is past.
-    pub fn pass(&mut self, epoch: Epoch) {
-        self.skipped.start = self.skipped.start.max(epoch);
     }
 
     /// The newer half is spared, since a span begins with one epoch, and old ones may long have been sent.
