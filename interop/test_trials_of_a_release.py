@@ -9,7 +9,7 @@ import pytest
 from basincheck.rig import sandbox
 from basincheck.rig.basin import Plan
 
-from support.basin import SmallBasin
+from support.basin import SmallBasin, small_basin
 from support.system import BASIN, get_json, wait_for
 from test_operators import run
 from test_records_and_clocks import River
@@ -41,6 +41,37 @@ def test_a_crest_outlasts_the_copy_on_which_a_cut_off_station_was_tried(river: R
         return {it["state"] for it in view["stations"]}
 
     wait_for("no station to be out or convicted", lambda: states() == {"ok"})
+
+
+def test_erasures_on_the_copy_leave_no_secret_in_the_stations_own_data(tmp_path: Path) -> None:
+    leaver, stayer = "r01-s01", "r01-s02"
+    with small_basin(tmp_path, reaches=1, witnesses=5, period_ms=500, delta_ms=35) as basin:
+        basin.up()
+        own = {}
+        for name in leaver, stayer:
+            basin.kill(name)
+            data = basin.config_file(name).with_name("data")
+            own[name] = shutil.copytree(data, data.with_name("own"))
+            for secret in own[name].rglob("secret-*"):
+                secret.unlink()
+                secret.hardlink_to(data / secret.relative_to(own[name]))
+            (data / "r01/state/on-trial").touch()
+            basin.start(name)
+
+        def shares(name: str) -> list[Path]:
+            return [it for it in own[name].rglob("secret-*") if any(it.read_bytes())]
+
+        assert shares(leaver)
+        basin.command("swap", f"--out={leaver}", "--in=r01-s31")
+        wait_for("the erasure", lambda: not shares(leaver))
+        wait_for("the other's", lambda: not any("share" in it.name for it in shares(stayer)))
+
+        # The trial fails, and the new share goes with the copy.
+        basin.kill(stayer)
+        shutil.rmtree(own[stayer].with_name("data"))
+        own[stayer] = own[stayer].rename(own[stayer].with_name("data"))
+        basin.start(stayer)
+        wait_for("a share again", lambda: any("share" in it.name for it in shares(stayer)))
 
 
 @pytest.mark.skipif("FORMAT_12" not in os.environ, reason="name its program in FORMAT_12")

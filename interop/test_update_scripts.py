@@ -330,12 +330,7 @@ def test_publish_tells_a_candidate_from_its_release(machine, version, is_offered
     assert ("is offered to" if is_offered else "its margin is 4") in said
 
 
-class WayBackRefused(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=WayBackRefused, reason="only the last publication counts")
-def test_known_issue_publish_holds_back_no_step_of_a_rollback(machine):
+def test_publish_holds_back_no_step_of_a_rollback(machine):
     machine.attempt("""sed -i 's/^Version: 1/Version: 2/' package/DEBIAN/control
         dpkg-deb --build package 2.deb""")
     stations = [station(seat, "ok" if seat < 5 else "no-gauge", "2+abc") for seat in range(1, 10)]
@@ -352,5 +347,76 @@ def test_known_issue_publish_holds_back_no_step_of_a_rollback(machine):
 
     assert is_offered("*", "2.deb", "")
     assert is_offered("*-s01", "1.deb")
-    if not is_offered("*", "1.deb"):
-        raise WayBackRefused
+    assert is_offered("*", "1.deb")
+
+    # To stations that run a still earlier version, it is a new release.
+    stations = [station(seat) for seat in range(1, 10)]
+    machine.write("fleet.json", json.dumps([{"reach": "r01", "margin": -1, "stations": stations}]))
+    assert is_offered("*-s01", "1.deb")
+    assert not is_offered("*", "1.deb")
+
+
+def at_a_restart_on_trial(machine: Machine, command: str) -> None:
+    on_trial = f"[ $1 != restart ] || [ ! -e run/systemd/system/basin-station@{STATION}.service ]"
+    machine.write(
+        "stubs/systemctl", f"#!/bin/sh\ncd $MACHINE\n{on_trial} || {{ {command}; }}\n{SYSTEMCTL}\n"
+    )
+
+
+def offer_a_release_that_converts(machine: Machine) -> None:
+    machine.write(f"{HOME}/data/format-1", "")
+    machine.write("package/usr/bin/converts", "")
+    offer(machine, "1", installed="2")
+
+
+@pytest.mark.parametrize("on_trial", ["ok", "late"])
+def test_an_erasure_on_the_copy_reaches_the_stations_own_data(machine, on_trial):
+    own, copy = f"{HOME}/data/r01/state", "var/cache/basin-update/private/trial-data/r01/state"
+    for name in "secret-share-1", "secret-share-2":
+        machine.write(f"{own}/{name}", "share")
+    offer_a_release_that_converts(machine)
+    erase = f"shred -xzn 0 {copy}/secret-share-1; rm {copy}/secret-share-1"
+    at_a_restart_on_trial(machine, f"{erase}; cp {own}/secret-share-1 seen")
+    assert ("installed 1" in machine.update(on_trial=on_trial)) == (on_trial == "ok")
+    assert (machine.root / "seen").read_bytes() == bytes(5)
+    assert (machine.root / own / "secret-share-2").read_text() == "share"
+
+
+def test_no_secret_is_copied_to_another_file_system(machine):
+    offer_a_release_that_converts(machine)
+    device = '[ "$2" != %d ] || exec echo "$3"'
+    machine.write("stubs/stat", f'#!/bin/sh\n{device}\nexec /usr/bin/stat "$@"\n')
+    assert "private on the file system of" in machine.update()
+    (machine.root / "stubs/stat").unlink()
+    assert machine.update().endswith("installed 1\n")
+
+
+@pytest.mark.parametrize("has_changed", [True, False])
+@pytest.mark.parametrize("mishap", ["withdrawal", "no server", "power cut", "failed install"])
+def test_no_mishap_takes_a_station_back_over_a_change_of_wire_format(machine, mishap, has_changed):
+    machine.publish("*")
+    fail_once = 'sed -i "2i [ \\$1 != install ] || { sed -i 2d \\$0; exit 1; }" stubs/apt-get'
+    command = {
+        "withdrawal": f"{SCRIPTS}/publish site releases '' 1.deb 9>&-",
+        "no server": "rm site/InRelease",
+        "power cut": "rm -r run/* site/InRelease; kill -9 $PPID",
+        "failed install": fail_once,
+    }[mishap]
+    at_a_restart_on_trial(machine, f"echo {int(has_changed)} >{HOME}/config.toml.wire; {command}")
+    machine.update()
+    is_installed, is_on_trial = machine.root / "is-installed", machine.root / "run/basin-on-trial"
+    if mishap != "power cut":
+        assert (is_installed.exists() or is_on_trial.exists()) == has_changed
+    machine.write("busy", "")
+    machine.update()
+    assert is_installed.exists() == has_changed
+    assert not is_on_trial.exists()
+
+
+@pytest.mark.parametrize("answer", ["", '"witnesses_up": 0, '])
+def test_a_failed_look_at_the_reach_does_not_skip_the_margin(machine, answer):
+    offer(machine, "1", installed="0.9")
+    unseen = fleet("offline", [station(2, "offline"), station(3, "offline")])
+    machine.write("before", answer and unseen.replace("[{", "[{" + answer, 1))
+    machine.write("on-trial", fleet("ok"))
+    assert WAITS in machine.attempt(f"./update {STATION}")
