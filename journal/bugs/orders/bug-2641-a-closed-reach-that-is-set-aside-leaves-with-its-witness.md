@@ -8,6 +8,9 @@ Step 3 of the changelog's upgrade moves that file at every witness. Only the run
 
 **Cause.** `can_spare` in `authority/closed_reaches.rs` takes a 404 for `reports/held` as proof that the witness holds nothing. It takes an empty list so too, though the witness may hold the readings. That passed once, ten seconds after a restore. With all clocks a day of epochs ahead, the reports did not expire, and the refusal held.
 
-**A fix to try.** After a 404 or an empty list, still demand that a relay has every outcome up to the closing. Add the step that puts the files back to the changelog.
+**Fix.** A leaver that shows no reports is judged like a dead one: a relay or a witness that stays must serve the reach. That deletes a case. Such a server must now also know of the closing, because one that is cut off goes on answering for `latest`.
+Demanding a relay's receipt was rejected. No relay can give one for a reinstalled witness that lacks the reach, and a basin without a relay could swap none of them.
 
-**Test.** `test_known_issue_a_witness_stays_for_a_closed_reach_that_it_has_set_aside` in `interop/test_orders_beside_idle_reaches.py`.
+**Left.** Reports that only the leaver holds, and has set aside, go with it, as with a dead witness.
+
+**Test.** `test_a_witness_stays_for_a_closed_reach_that_it_has_set_aside`. It now sets the reach aside at all five witnesses, as the upgrade does, since one may leave while the others serve the reach.

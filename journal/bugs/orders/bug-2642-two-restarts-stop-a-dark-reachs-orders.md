@@ -9,6 +9,8 @@ The known issues list this only for three restarts and ordinary swaps. keys.md s
 
 **Cause.** By rule 3 of C5, a restarted witness votes on the log only once 16 stations have answered. Only a `rebuild` lifts that (K9), so two restarts leave no quorum.
 
-**A fix to try.** Lift it for a list that only closes the reach, changes its witnesses or orders a wire format, once the stations have been silent for 12 epochs. Or let `send` and `fleet` name the cause, and say in the runbooks that only a rebuild helps.
+**Why it stays.** The cure is to lift that wait for some lists, which changes who may vote on the log. The stations' answers are what shows a witness that was put back from a copy the records that it has lost. So the change needs a model first, and it has not been tried.
 
-**Test.** `test_known_issue_a_dark_reach_takes_orders_after_two_restarts` in `interop/test_orders_beside_idle_reaches.py`.
+**The way out.** Close the reach before the restarts, or rebuild it after them. keys.md has the steps, and `may-restart` points there. `send` and `fleet` still do not name the cause.
+
+**Tests.** `test_known_issue_a_dark_reach_takes_orders_after_two_restarts`, and `test_a_dark_reach_is_closed_after_restarts_by_way_of_a_rebuild` for the way out.

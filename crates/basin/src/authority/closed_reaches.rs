@@ -60,8 +60,9 @@ pub async fn check_leavers(
                 closed.can_spare(leaver, &leaving).await,
                 "{reach} has closed, so no new witness takes over its readings and reports, and no \
                  relay has yet copied all that {name} holds of them. Start a relay of this release \
-                 that serves {reach}, and try again. A desk asks the relays that `basin enrol \
-                 --relays` has named. To go on without one, {way_out}, and keep the data of {name}"
+                 that serves {reach}, put that charter back at {name} if it is set aside, and try \
+                 again. A desk asks the relays that `basin enrol --relays` has named. To go on \
+                 without one, {way_out}, and keep the data of {name}"
             );
         }
     }
@@ -90,21 +91,26 @@ pub async fn check_before_sending(
 
 /// Without the desk's directory, only the leavers can tell of other reaches.
 async fn check_serve_no_closed_reach(leaving: &[Member], way_out: &str) -> Result<()> {
-    #[derive(serde::Deserialize)]
-    struct Listed {
-        closed_from: Option<Epoch>,
-    }
     let client = Client::new(REQUEST_TIMEOUT);
     for (http, name) in BTreeSet::from_iter(leaving.iter().map(|it| (&it.http, &it.name))) {
-        let served: Vec<Listed> = client.get_json(http, "/v1/reaches").await.unwrap_or_default();
         ensure!(
-            served.iter().all(|it| it.closed_from.is_none()),
+            closed_reaches_at(&client, http).await.is_empty(),
             "{name} serves a closed reach, and may have the only copy of its history. Give the \
              desk's directory with --dir, so that the relays can be asked. Or {way_out}, and keep \
              the data of {name}"
         );
     }
     Ok(())
+}
+
+async fn closed_reaches_at(client: &Client, server: &str) -> Vec<String> {
+    #[derive(serde::Deserialize)]
+    struct Listed {
+        reach: String,
+        closed_from: Option<Epoch>,
+    }
+    let served: Vec<Listed> = client.get_json(server, "/v1/reaches").await.unwrap_or_default();
+    served.into_iter().filter(|it| it.closed_from.is_some()).map(|it| it.reach).collect()
 }
 
 struct Closed<'a> {
@@ -121,17 +127,18 @@ impl Closed<'_> {
 
     async fn can_spare(&self, leaver: &Member, leaving: &BTreeMap<NodeKey, &Member>) -> bool {
         let relays = self.relays.iter().map(|it| &it.address);
-        let Ok(held) = self.client.get(&leaver.http, &self.path("reports/held")).await else {
-            // Nobody can copy from a dead witness, and the open reaches need it replaced.
+        let held = self.client.get(&leaver.http, &self.path("reports/held")).await;
+        let shows_nothing =
+            |it: &Answer| it.status == 404 || it.json::<Vec<Epoch>>().is_ok_and(|it| it.is_empty());
+        let Some(held) = held.ok().filter(|it| !shows_nothing(it)) else {
+            // Nobody can copy from a witness that is dead or shows no reports, and the open reaches may
+            // need it replaced. Its disk may still have the readings, as when the charter is set aside.
             let listed = self.all.iter().flat_map(|it| &it.rosters().newest().witnesses);
             let staying = listed.filter(|it| {
                 self.roster.witness_seat(&it.key).is_some() && !leaving.contains_key(&it.key)
             });
             return self.is_served_by(staying.map(|it| &it.http).chain(relays).collect()).await;
         };
-        if held.status == 404 || held.json::<Vec<Epoch>>().is_ok_and(|files| files.is_empty()) {
-            return true;
-        }
         // A relay seeks a witness that has moved at its old address, and so can give no receipt for it.
         if self.roster.witnesses.iter().all(|it| it.http != leaver.http) {
             return self.is_served_by(relays.collect()).await;
@@ -141,15 +148,17 @@ impl Closed<'_> {
         self.await_a_receipt(leaver, edition).await
     }
 
-    /// A server answers for `latest` only once it has caught up. The reach may never have signed.
+    /// A server answers for `latest` only once it has caught up, but goes on answering when it is cut
+    /// off. So it must know of the closing too. The reach may never have signed.
     async fn is_served_by(&self, servers: BTreeSet<&String>) -> bool {
-        let path = self.path("latest");
-        let answers = join_all(servers.into_iter().map(|it| self.client.get(it, &path))).await;
-        answers
-            .into_iter()
-            .flatten()
-            .map(Answer::success)
-            .any(|it| matches!(it, Ok(_) | Err(ClientError::Refused { code: Code::NoReading, .. })))
+        let serves = async |server: &String| {
+            let latest = self.client.get(server, &self.path("latest")).await.map(Answer::success);
+            matches!(latest, Ok(Ok(_) | Err(ClientError::Refused { code: Code::NoReading, .. })))
+                && closed_reaches_at(self.client, server)
+                    .await
+                    .contains(&self.roster.reach.to_string())
+        };
+        join_all(servers.into_iter().map(serves)).await.contains(&true)
     }
 
     /// Whether a relay says in time that it has copied this witness's reports up to the closing.

@@ -21,6 +21,9 @@ use crate::shared::system::{note, now_ms, say};
 pub const NOT_NOW: u8 = 75;
 /// The check takes up to two epochs, and the restart must begin in the rest of the turn.
 const TURN_EPOCHS: u64 = 4;
+/// A witness that has restarted votes on the log only once most stations have answered it (C5).
+const DARK: &str = "it is not signing, and most of its stations are offline. After restarts of its \
+    witnesses it would take no order: see \"A reach that stays dark\" in docs/keys.md";
 
 #[derive(Debug, thiserror::Error)]
 #[error("not now")]
@@ -246,6 +249,10 @@ fn objection_while_parked(view: &ReachView, names: &[String]) -> Option<String> 
     }
 }
 
+fn is_dark(view: &ReachView) -> bool {
+    view.stations.len() - view.count(State::Offline) < view.stations_needed
+}
+
 fn too_few_witnesses(view: &ReachView, witnesses: usize) -> Option<String> {
     (witnesses < view.witnesses_needed).then(|| {
         format!("it needs {} witnesses, and would have {witnesses}", view.witnesses_needed)
@@ -286,6 +293,8 @@ pub(super) fn objection(view: &ReachView, names: &[String], keep: Option<u8>) ->
     } else if !view.signing && !view.changing && takes_only_the_faulty && !takes_a_level {
         // The reach has no reading to lose, and its brackets lose no level.
         None
+    } else if !view.signing && takes_a_witness && is_dark(view) {
+        Some(DARK.into())
     } else if !view.signing {
         Some("it is not signing: see `basin fleet`".into())
     } else if view.changing {
