@@ -105,6 +105,7 @@ def convert_on_a_copy(site: Site, version: str) -> None:
     site.begin_trial()
     wait_for("the conversion", lambda: site.shell(f"ls {copy}/{own}"))
     assert site.shell(f"ls {data}/format-10")
+    assert site.shell(f"find {data} -name 'secret-share-*' -links 2")
     assert site.shell(f"setpriv --reuid=basin-station ls {copy}") is None
     assert site.update()
     assert site.installed() == "10"
