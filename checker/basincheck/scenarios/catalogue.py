@@ -217,8 +217,8 @@ def _ci() -> list[Scenario]:
         cutting("two-witnesses-put-back-swap", five_witnesses.two_put_back_past_a_swap, SMALL),
         cutting(
             "four-witnesses-outnumbered",
-            liars.outnumber_in_a_split,
-            dealt(THIRTY_AND_FOUR, MIXED_STRATEGIES, **LYING_WITNESS),
+            partial(liars.outnumber_in_a_split, must_pull=True),
+            lying(THIRTY_AND_FOUR, "selective", **LYING_WITNESS),
             is_always_in_range=True,
         ),
         Scenario("four-witnesses-lost", crashes.witnesses_lost, four),
@@ -251,6 +251,13 @@ def _long() -> list[Scenario]:
         tempest("long-storm-seven-witnesses", plan=replace(ONE_REACH, witnesses=7)),
         tempest("long-storm-7-mixed", plan=lying(ONE_REACH, "mixed", 7, **LYING_WITNESS)),
         tempest("long-storm-14-mixed", plan=lying(ONE_REACH, "mixed")),
+        long(
+            "long-outnumbered-by-every-strategy",
+            partial(liars.outnumber_in_a_split, must_pull=False),
+            dealt(THIRTY_AND_FOUR, MIXED_STRATEGIES, **LYING_WITNESS),
+            needs=("nft",),
+            is_always_in_range=True,
+        ),
         long("long-kill-at-random", partial(crashes.at_random_moments, times=40), ONE_REACH),
         long("long-kill-all", partial(crashes.all_at_once, times=12), ONE_REACH),
         long(

@@ -2,13 +2,15 @@
 
 import re
 from collections import Counter
+from contextlib import ExitStack
 
 from ..client.survey import read_metrics
 from ..cluster import RELAY, WITNESS
-from ..history import now_ms
+from ..history import now_ms, sleep_until
 from ..reading import MISSED, SIGNED
 from ..rig.usage import memory_bytes
-from .splits import note_views
+from .outnumbered import DOUBT_MM, error_mm
+from .splits import cut_off, note_views, note_waits, read_views
 from .stage import Stage, require
 
 MEMORY_GROWTH_ALLOWED = 2
@@ -62,8 +64,11 @@ OTHER_HALLMARKS = {
 FURTHER_ROUNDS = 4
 
 SPLIT_EPOCHS = 3
-HEALED_AT = 0.6
-"""Of a period: after the bids, yet so that all are connected again by the next tick."""
+MOST_SPLIT_EPOCHS = 40
+"""Selective liars get about one epoch in three signed, since they starve signers too."""
+CUT_AT = 0.6
+"""Of a period: long after the reports, and long before the next."""
+LOOKED_AT = 0.7
 
 
 def hallmarks(stage: Stage, liar: str) -> list[str]:
@@ -135,18 +140,43 @@ def honest_stations_split(stage: Stage, few: int) -> None:
     require_attacks(stage, stage.liars())
 
 
-def outnumber_in_a_split(stage: Stage) -> None:
-    """A lying witness makes up a quorum on one side, which hears only half of the honest."""
-    stations, witnesses = stage.honest(), stage.witnesses()
+def outnumber_in_a_split(stage: Stage, must_pull: bool) -> None:
+    """A lying witness makes up a quorum on one side, which hears only half of the honest.
+
+    With `must_pull` the split lasts until the liars have got a level signed that is out of range.
+    """
+    stations, witnesses, reach = stage.honest(), stage.witnesses(), stage.reach
+    near, far = stations[::2] + witnesses[::2], stations[1::2] + witnesses[1::2]
     stage.hold(1, expect=SIGNED)
-    stage.between_epochs()
-    sides = [stations[::2] + witnesses[::2], stations[1::2] + witnesses[1::2]]
-    with stage.faults.cut(*sides):
-        last_tick_ms = stage.reach.tick_ms(stage.reach.epoch_at(now_ms()) + SPLIT_EPOCHS)
-        held = note_views(stage, sides, last_tick_ms + HEALED_AT * stage.reach.period_ms)
-    for epoch in held:
-        is_outnumbered = any(view.is_outnumbered(stage.quorum) for view in stage.views[epoch])
-        require(is_outnumbered, f"lies did not outnumber in {epoch}")
+    stage.until(CUT_AT * reach.period_ms)
+    heard = reach.epoch_at(now_ms())
+    note_waits(stage, heard)
+    with ExitStack() as pause:
+        with cut_off(stage, far, near):
+            is_pulled = False
+            for last in range(heard + SPLIT_EPOCHS, heard + MOST_SPLIT_EPOCHS):
+                sleep_until(reach.tick_ms(last) + LOOKED_AT * reach.period_ms)
+                is_pulled = _is_pulled(stage, near, range(heard + 1, last + 1))
+                if is_pulled or not must_pull:
+                    break
+            # Stations are out for a while after a cut, and no cut would then show what came in time.
+            pause.enter_context(stage.faults.paused(stage.liars() + stage.lying_witnesses()))
+            end = reach.epoch_at(now_ms()) + 1
+            sleep_until(reach.tick_ms(end))
+            note_views(stage, near, range(heard + 1, end))
+        sleep_until(stage.faults.last_ms + stage.limits.recovery_ms)
+    views = (view for views in stage.views.values() for view in views)
+    require(any(view.is_outnumbered(stage.quorum) for view in views), "lies never outnumbered")
+    require(is_pulled or not must_pull, "no level left the honest range: the liars are too weak")
+
+
+def _is_pulled(stage: Stage, near: list[str], epochs: range) -> bool:
+    station, witness = near[0], near[-1]
+    return any(
+        view.honest_mm and error_mm(level_mm, view.honest_mm) > DOUBT_MM
+        for epoch, view in read_views(stage, witness, epochs, can_vote=True).items()
+        if (level_mm := stage.level_mm(station, epoch)) is not None
+    )
 
 
 def doubled_by_a_split(stage: Stage, epochs: int) -> list[list[int | None]]:

@@ -14,7 +14,7 @@ from ..reading import parse_json
 from ..rig import disks
 from ..rig.basin import RigError
 from ..rig.links import Link
-from .splits import note_views
+from .splits import cut_off, note_views, note_waits
 from .stage import Stage
 
 USUAL, SLOW, AWFUL = Link(50, 50), Link(500, 1200), Link(1600, 3000, loss=0.03)
@@ -75,12 +75,12 @@ class Ordeal:
         self._reboot(self._stage.running())
         self._order(fifth, at_s=454, then_wait_s=5)
         honest = self._founders + [w for w in self._witnesses if not self._stage.process(w).liar]
-        with self._cut(honest[::2], honest[1::2]):
-            until_ms = now_ms() + PARTITION_S * 1000
-            # Neither side has a quorum of witnesses, unless a liar is on both and there are four.
-            if self._stage.lying_witnesses() and len(self._witnesses) == 4:
-                note_views(self._stage, self._sides(honest[::2], honest[1::2]), until_ms)
-            sleep_until(until_ms)
+        # Neither side has a quorum of witnesses, unless there are four and a liar makes it up.
+        if self._stage.lying_witnesses() and len(self._witnesses) == 4:
+            self._outnumber(*self._sides(honest[::2], honest[1::2]))
+        else:
+            with self._cut(honest[::2], honest[1::2]):
+                time.sleep(PARTITION_S)
 
     def two_swaps_without_shares(self) -> None:
         """Two honest stations go down 55 s into the fifth swap, and sleep through the sixth."""
@@ -151,6 +151,15 @@ class Ordeal:
         """A newcomer is on the side of the founder that it replaces."""
         peers = self._peers()
         return [[n for n in peers if self._seats.get(n, n) in side] for side in founders]
+
+    def _outnumber(self, near: list[str], far: list[str]) -> None:
+        stage = self._stage
+        # The cut may take hold before the reports of the open epoch.
+        note_waits(stage, last_heard=stage.reach.epoch_at(now_ms()) - 1)
+        with cut_off(stage, far, near):
+            first = stage.reach.epoch_at(now_ms()) + 1
+            time.sleep(PARTITION_S)
+            note_views(stage, near, range(first, stage.reach.epoch_at(now_ms()) + 1))
 
     def _halved(self):
         return self._cut(self._stations[::2] + self._witnesses[::2])

@@ -1,12 +1,11 @@
-"""Epochs in which lies outnumber the honest reports that can reach a witness in time.
+"""Epochs in which a cut leaves the witnesses that vote no more honest reports than lies.
 
 No signed level can be in the honest range in every such epoch. So there the audit demands what a
 dam relies on instead: the bracket between the 15th highest and the 15th lowest report must meet
-that range.
+that range. The witnesses must also have waited for the missing reports.
 
-What a witness serves afterwards does not show what it chose by, since a lying witness may bring it
-the other side's reports once it has bid. So the reports are sampled while each epoch runs. A late
-sample can only overlook an honest report, so a slow client never blames a witness.
+No client can tell when a witness got a report, so no excuse rests on that. A level needs 16
+reports. If at most 8 honest ones ever came, the other 8 were lies that came before it was chosen.
 """
 
 from collections.abc import Iterator
@@ -15,25 +14,16 @@ from dataclasses import dataclass
 from ..cluster import Quorum
 
 HEARD_EPOCHS = 2
-
-
-@dataclass(frozen=True)
-class Sample:
-    """The honest stations whose reports of an epoch a witness held, so long after its tick."""
-
-    epoch: int
-    after_tick_ms: float
-    stations: frozenset[str]
+DOUBT_MM = 100
+SIGNING_DELTAS = 7
 
 
 @dataclass(frozen=True)
 class View:
-    """The reports of one epoch that an honest witness held while the partition lasted."""
+    """All the reports of one epoch that a cut let through to an honest witness."""
 
     honest_mm: list[int]
     lies_mm: list[int]
-    counted: int
-    """How many of the honest reports had come in time."""
     can_vote: bool
     """Whether its side had a quorum of witnesses, liars included."""
 
@@ -44,31 +34,42 @@ class View:
         return sorted([levels_mm[liars], levels_mm[-1 - liars]])
 
     def is_outnumbered(self, quorum: Quorum) -> bool:
-        return self.can_vote and bool(self.bracket_mm(quorum)) and len(self.lies_mm) > self.counted
+        honest, lies = len(self.honest_mm), len(self.lies_mm)
+        least_timely_lies = quorum.signers - honest
+        return self.can_vote and honest <= least_timely_lies <= lies and honest < lies
 
 
-def last_call_ms(period_ms: int, delta_ms: int, quorum: Quorum) -> int:
-    """How long after the tick the witnesses wait for a station that they have heard lately (A2)."""
-    return min(period_ms * 3 // 8, period_ms - (6 + quorum.max_faulty) * delta_ms)
+@dataclass(frozen=True)
+class Wait:
+    """How long after the tick the witnesses owe it to the stations that are cut off to wait."""
+
+    always_ms: int = 0
+    in_doubt_ms: int = 0
+
+    @classmethod
+    def owed(cls, unheard: int, period_ms: int, delta_ms: int, quorum: Quorum) -> "Wait":
+        """In the epoch so long after they were last heard: the last call (A2), or overtime (A3)."""
+        if not 0 < unheard <= HEARD_EPOCHS:
+            return cls()
+        last_call_ms = min(period_ms * 3 // 8, period_ms - (6 + quorum.max_faulty) * delta_ms)
+        overtime_ms = period_ms - SIGNING_DELTAS * delta_ms
+        return cls(last_call_ms, overtime_ms if unheard == 1 else last_call_ms)
+
+    def faults(self, error_mm: int, served_after_ms: float) -> Iterator[str]:
+        """For a level so far out of range, which a client had so long after its tick."""
+        owed_ms = self.in_doubt_ms if error_mm > DOUBT_MM else self.always_ms
+        if served_after_ms < owed_ms:
+            yield f"it was served after {served_after_ms} ms, though reports had {owed_ms} to come"
 
 
-def count_in_time(samples: list[Sample], epoch: int, delta_ms: int, wait_ms: int) -> int:
-    """The honest reports that count at one witness, by "In range" of `docs/guarantees.md`."""
-    lately = (it for it in samples if 0 < epoch - it.epoch <= HEARD_EPOCHS)
-    awaited = {station for it in lately for station in it.stations}
-    counted = {
-        station
-        for it in samples
-        for station in it.stations
-        if it.epoch == epoch and it.after_tick_ms <= (wait_ms if station in awaited else delta_ms)
-    }
-    return len(counted)
+def error_mm(level_mm: int, honest_mm: list[int]) -> int:
+    return max(0, min(honest_mm) - level_mm, level_mm - max(honest_mm))
 
 
 def faults(views: list[View], gauges_mm: list[int], quorum: Quorum) -> Iterator[str]:
     """What is wrong with an epoch whose level lies outside the range of these honest gauges."""
     if not any(view.is_outnumbered(quorum) for view in views):
-        yield "no honest witness that could vote held more lies than honest reports that count"
+        yield "no honest witness that could vote had to choose among more lies than honest reports"
     for low_mm, high_mm in filter(None, (view.bracket_mm(quorum) for view in views)):
         if high_mm < min(gauges_mm) or max(gauges_mm) < low_mm:
             yield f"the bracket from {low_mm} to {high_mm} mm misses that range too"

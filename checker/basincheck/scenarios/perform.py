@@ -129,12 +129,22 @@ def _audit(stage: Stage, verdict: Verdict, end: int, is_always_in_range: bool) -
         print(f"{kind}: {len(epochs)}")
         if kind == ledger.OUT_OF_RANGE:
             for epoch in (each for each in epochs if each in stage.views):
-                gauges_mm = verdict.conditions.situation(reach, epoch).possible_reports_mm
-                found = outnumbered.faults(stage.views[epoch], gauges_mm, stage.quorum)
+                found = _audit_split(stage, verdict, epoch)
                 yield from (f"{kind}: {epoch}, and {fault}" for fault in found)
             epochs = [epoch for epoch in epochs if epoch not in stage.views]
         if epochs:
             yield f"{kind}: {epochs}"
+
+
+def _audit_split(stage: Stage, verdict: Verdict, epoch: int) -> Iterator[str]:
+    reach = stage.reach
+    gauges_mm = verdict.conditions.situation(reach, epoch).possible_reports_mm
+    first = min(verdict.evidence.signed[reach, epoch], key=lambda each: each.received_ms)
+    error_mm = outnumbered.error_mm(first.outcome.level_mm, gauges_mm)
+    after_ms = first.received_ms - reach.tick_ms(epoch)
+    print(f"{epoch} was {error_mm} mm out of range, and served after {after_ms} ms")
+    yield from outnumbered.faults(stage.views[epoch], gauges_mm, stage.quorum)
+    yield from stage.waits.get(epoch, outnumbered.Wait()).faults(error_mm, after_ms)
 
 
 def main(name: str, directory: str, seed: str, binaries: str) -> int:

@@ -15,7 +15,7 @@ from ..judge.outages import Limits
 from ..reading import SIGNED, UNKNOWN, Outcome, Reach, parse_json
 from ..rig.basin import Basin, first_coordinator
 from ..rig.faults import Faults
-from .outnumbered import View
+from .outnumbered import View, Wait
 
 POLLS_PER_SECOND = 80
 MAX_STREAMS = 200
@@ -60,6 +60,7 @@ class Stage:
         """Failures after which the script went on."""
         self.views: dict[int, list[View]] = {}
         """For each epoch of a partition that may leave more lies than honest reports."""
+        self.waits: dict[int, Wait] = {}
         self._swept_ms = 0.0
         self._history = history
         self._recorder = recorder
