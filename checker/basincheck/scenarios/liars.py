@@ -159,7 +159,7 @@ def outnumber_in_a_split(stage: Stage, must_pull: bool) -> None:
                 is_pulled = _is_pulled(stage, near, range(heard + 1, last + 1))
                 if is_pulled or not must_pull:
                     break
-            # Stations are out for a while after a cut, and no cut would then show what came in time.
+            # Just after the cut, chance decides which reports come in time. So nobody lies then.
             pause.enter_context(stage.faults.paused(stage.liars() + stage.lying_witnesses()))
             end = reach.epoch_at(now_ms()) + 1
             sleep_until(reach.tick_ms(end))

@@ -33,7 +33,7 @@ As a control, we let the lying witness pass reports on at once. All 16 then coun
 **Wrong guesses.** We suspected a regression. But with `selective`, `b1f71a11` failed in the same way in two runs of three.
 Thirteen single runs with fixed strategies had passed, `selective` among them, because it starves `w3` in only one epoch of four.
 
-## The replacement
+## The first replacement, which sampled
 
 | | Before | Now |
 |---|---|---|
@@ -51,3 +51,26 @@ A sample is dated when its answer has arrived, so a slow client can overlook a t
 **Tests.** `checker/tests/test_outnumbered.py` keeps its seven cases, and doctors records with that breach on each side of both time limits.
 
 The new scene passed 28 runs of 28, three to five at once on six cores, and two of two with only `selective` liars, whose records the old judge would have refused. `ordeal-mixed` passed its one run.
+
+## The second replacement, in which the cut decides
+
+A second reader found the first neither as strict as it claimed nor free of chance. Every point was true:
+
+| Fault | Now |
+|---|---|
+| Late lies were counted against only the timely honest reports | A level needs 16 reports. So a voter that never got over 8 honest ones chose among at least 8 lies, whenever the rest came. With 9 honest reports nothing is excused |
+| A slow or failed sample lowered the count of honest reports, which excused the product | Nothing is sampled. All the liars are on the voters' side of the cut, and every honest report that gets through counts |
+| The overtime was ignored | A level that is over 100 mm out of range in the first epoch must not be served before the overtime ends. Any other that is out of range in the first two must wait for the last call |
+| The 14 `selective` liars were gone, and no level had to leave the range | They are CI's scenario again. The split lasts three epochs, and then until a level is signed over 100 mm out of range, for 39 at most. The dealt strategies are `long-outnumbered-by-every-strategy` |
+| One failed request unseated a voter | The side of the cut says who votes. A request is tried six times, and silence fails the run by name |
+| Lies had to outnumber in every epoch | They must in one, and in each whose level is out of range |
+
+We found one more chance. Stations are out for two epochs after a heal, so their reports may be late, and the lies may then rightly win. The liars are now paused from before the heal until those epochs are over.
+
+**Finer samples could not have done it.** The lying witness passed the other side's reports on in answer to a bid, and the bids come at the very limit of the wait. That leaves some 180 ms between "in time" and "late", and a busy machine stalls the client for longer.
+
+**What it costs.** The lying witness no longer hears the other side, so its second bid cannot cite that side's reports in these scenes. A run takes some 145 s where it took 120.
+The wait is judged by when a client first had the reading. That never blames a witness wrongly, but it overlooks a wait that is cut short by less than the signing takes, which is 2 s here.
+`ordeal-mixed` is held only to the last call, because its earlier faults may have used up the stations' overtime. Its liars are not paused.
+
+**Tests.** `test_outnumbered.py` keeps its nine views and adds three. Its cases on samples gave way to cases on each side of the last call and of the overtime.
