@@ -74,4 +74,4 @@ The wait is judged by when a client first had the reading. That never blames a w
 `ordeal-mixed` is held only to the last call, because its earlier faults may have used up the stations' overtime. Its liars are not paused.
 
 **Tests.** `test_outnumbered.py` keeps its nine views and adds three. Its cases on samples gave way to cases on each side of the last call and of the overtime.
-The scene passed 15 runs of 15, five at once on four busy cores. Each had a level 486 to 500 mm out of range, and the longest split took six epochs.
+The scene passed 15 runs of 15, five at once on four busy cores. Each had a level 486 to 500 mm out of range, and the longest split took six epochs. The dealt strategies passed five runs of five, and `ordeal-mixed` its one, with two levels out of range.
