@@ -1,10 +1,7 @@
 """New settings that judge readings from before the operator put them in force."""
 
 import os
-import shutil
 from unittest import mock
-
-import pytest
 
 from support.clock import Clock
 from test_changes_while_down import UntoldError
@@ -18,8 +15,6 @@ from test_notices_by_former_settings import (  # noqa: F401
     valley,
 )
 
-HIDDEN = pytest.mark.xfail(strict=True, raises=UntoldError, reason="the edit is dated too early")
-FALSE = pytest.mark.xfail(strict=True, raises=FalseNoticeError, reason="the edit is misdated")
 RAISED, LOWERED = {"Major": 7000}, {"Major": 2000}
 
 
@@ -51,8 +46,7 @@ def test_a_file_that_is_not_loaded_hides_no_flood(valley, agency):  # noqa: F811
     demand_the_flood(agency)
 
 
-@HIDDEN
-def test_known_issue_nor_does_it_after_a_crash(valley, agency):  # noqa: F811
+def test_nor_does_it_after_a_crash(valley, agency):  # noqa: F811
     prepare_an_exercise(valley, crashes=True)
     demand_the_flood(agency)
 
@@ -84,14 +78,12 @@ def test_a_copied_file_hides_no_flood(valley, agency):  # noqa: F811
     demand_the_flood(agency)
 
 
-@HIDDEN
-def test_known_issue_a_switched_directory_hides_no_flood(valley, agency):  # noqa: F811
+def test_a_switched_directory_hides_no_flood(valley, agency):  # noqa: F811
     switch_the_settings(valley, RAISED, 6500, copies=False)
     demand_the_flood(agency)
 
 
-@FALSE
-def test_known_issue_a_switched_directory_makes_no_flood(valley, agency):  # noqa: F811
+def test_a_switched_directory_makes_no_flood(valley, agency):  # noqa: F811
     switch_the_settings(valley, LOWERED, 2500, copies=False)
     demand_no_flood(agency)
 
@@ -110,35 +102,11 @@ def test_a_right_clock_hides_no_flood(valley, agency, tmp_path):  # noqa: F811
     demand_the_flood(agency)
 
 
-@HIDDEN
-def test_known_issue_a_fast_clock_hides_no_flood(valley, agency, tmp_path):  # noqa: F811
+def test_a_fast_clock_hides_no_flood(valley, agency, tmp_path):  # noqa: F811
     edit_and_start(valley, RAISED, 6500, Clock(tmp_path, 3600))
     demand_the_flood(agency)
 
 
-@FALSE
-def test_known_issue_a_fast_clock_makes_no_flood(valley, agency, tmp_path):  # noqa: F811
+def test_a_fast_clock_makes_no_flood(valley, agency, tmp_path):  # noqa: F811
     edit_and_start(valley, LOWERED, 2500, Clock(tmp_path, 3600))
-    demand_no_flood(agency)
-
-
-@FALSE
-def test_known_issue_a_file_that_is_moved_aside_for_a_restore_is_no_edit(valley, agency):  # noqa: F811
-    valley.set_stages(LOWERED)
-    valley.up()
-    home, settings = (
-        valley.basin.config_file("relay1").parent,
-        valley.basin.directory / "residents.toml",
-    )
-    valley.basin.kill("relay1")
-    backup = shutil.copytree(home, valley.basin.directory.with_name("backup"))
-    valley.set_stages({"Major": 6000})
-    start_the_relay(valley)
-    valley.river_goes_to(2500)
-    valley.basin.kill("relay1")
-    aside = settings.rename(backup.with_name("aside.toml"))
-    shutil.rmtree(home)
-    shutil.copytree(backup, home)
-    aside.rename(settings)
-    start_the_relay(valley)
     demand_no_flood(agency)

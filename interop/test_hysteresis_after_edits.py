@@ -1,7 +1,5 @@
 """An edit of the title, while only the hysteresis holds a warning."""
 
-import pytest
-
 from test_notices_across_datums import FalseNoticeError
 from test_notices_by_former_settings import agency, valley  # noqa: F401
 
@@ -23,6 +21,5 @@ def test_a_new_title_lowers_no_warning(valley, agency):  # noqa: F811
     edit_the_title(valley, agency, "Lower")
 
 
-@pytest.mark.xfail(strict=True, raises=FalseNoticeError, reason="the lower namesake is taken")
-def test_known_issue_nor_does_it_if_two_stages_share_a_name(valley, agency):  # noqa: F811
+def test_nor_does_it_if_two_stages_share_a_name(valley, agency):  # noqa: F811
     edit_the_title(valley, agency, "Major")

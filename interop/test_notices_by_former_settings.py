@@ -240,7 +240,8 @@ def test_an_old_disk_causes_no_warning(valley, agency):
     restore_the_relay(valley, agency, 6000)
 
 
-def test_an_old_disk_warns_by_no_stage_that_was_mended_since(valley, agency):
+@pytest.mark.xfail(strict=True, raises=FalseNoticeError, reason="the disk lacks the later edition")
+def test_known_issue_an_old_disk_warns_by_no_stage_that_was_mended_since(valley, agency):
     restore_the_relay(valley, agency, 2000)
 
 

@@ -25,7 +25,9 @@ River 1920 shows a difference that stays. If a reading comes between an edit and
 
 ## What it costs
 
-- An edit that is saved while the relay is down applies from then, and no longer from the start. A mistake in it so bears on the rest of the absence, as it would at a relay that had been reloaded.
-- If the file was saved under a slow clock that was put right before the start, the edit is dated too early by that error.
-- If `residents` is pointed at another, older file while the relay is down, that file judges the whole absence.
 - A stage that is renamed in the same edit that drops the old datum can delay the all clear by up to 90 minutes.
+
+## The file's time was removed
+
+The commit "Date edits and end former warnings by one rule in feed and notices" dated an edit after an absence by the inode's time of change, to mend bug 2348. An independent test then hid real floods in three ways: a file that was saved and not reloaded (2741), a switched directory (2742) and a fast clock (2743). A rename or a `chmod` also brought 2348 back (2747).
+A file's time says when it was written, and not when the operator meant it to apply. A hidden flood after a crash is worse than a false warning after a restore, so an edit applies from its loading again.

@@ -2,10 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 use std::{fs, io, process};
 
 use axum::Router;
@@ -13,7 +12,7 @@ use basin_archive::Archive;
 use basin_node::config::opener::{LOOK_FOR_REACHES_EVERY, Opener};
 use basin_node::{AddressBook, Charters, Upkeep};
 use basin_reading::warning::Warning;
-use basin_residents::{AlertMemory, Residents, Start};
+use basin_residents::{AlertMemory, Residents};
 use basin_server::{Limits, Request, Server};
 use futures_util::{Stream, StreamExt, stream};
 use tokio::signal::unix::{SignalKind, signal};
@@ -34,14 +33,6 @@ pub fn run(config_path: &Path, upkeep: Upkeep) -> Result<(), RelayError> {
     crate::budget::restart_if_address_space_is_limited()?;
     basin_node::ignore_hangups()?;
     Relay { upkeep, ..Relay::open(&Config::load(config_path)?)? }.run(config_path)
-}
-
-/// It goes by the inodes of the file and of a link to it, since a copy can keep an older time of modification.
-fn time_since_a_change(path: &Path) -> Option<Duration> {
-    let changed =
-        |it: fs::Metadata| Duration::new(it.ctime().unsigned_abs(), it.ctime_nsec() as u32);
-    let [file, link] = [fs::metadata(path), fs::symlink_metadata(path)].map(|it| it.map(changed));
-    (UNIX_EPOCH + file.ok()?.max(link.ok()?)).elapsed().ok()
 }
 
 /// A relay that has opened its archives and bound its port.
@@ -168,7 +159,7 @@ impl Relay {
             (JoinSet::new(), JoinSet::new(), JoinSet::new());
         let mut peering = JoinSet::new();
         let limits = self.share_out_the_budget();
-        self.note_the_starts();
+        self.note_former_stages();
         self.follow_from(0, &mut following);
         self.follow_peers_from(0, &mut peering);
         following.spawn(self.stages.memory.keep_saving());
@@ -216,16 +207,14 @@ impl Relay {
     }
 
     /// Only a relay that gives alerts from its start has missed readings that new settings must judge.
-    fn note_the_starts(&self) {
+    fn note_former_stages(&self) {
         if self.residents.as_ref().is_none_or(|it| it.alerts.is_none()) {
             return;
         }
-        let age =
-            self.config.residents.as_deref().and_then(time_since_a_change).unwrap_or_default();
-        for (reach, _) in &self.reaches {
-            let (archive, id) = (&reach.archive, reach.archive.reach());
-            self.alerts
-                .note_the_start(id, Start::new(archive, age, self.stages.memory.of(id).usable));
+        for id in self.reaches.iter().map(|(it, _)| it.archive.reach()) {
+            if let Some(stages) = self.stages.memory.of(id).usable {
+                self.alerts.note_former_stages(id, stages);
+            }
         }
     }
 

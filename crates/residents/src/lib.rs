@@ -32,7 +32,7 @@ use basin_server::Refusal;
 use futures_util::future::join_all;
 use tokio::sync::watch;
 
-pub use crate::alerts::{AlertMemory, Borrower, Start, Wording};
+pub use crate::alerts::{AlertMemory, Borrower, Wording};
 use crate::alerts::{Borrowed, Feed, Given, Task, Telling};
 pub use crate::config::{AlertStatus, Config, Issuer, Place, ResponseType, Severity, Stage};
 pub use crate::datum::{DatumStages, Levels, StagesByDatum};

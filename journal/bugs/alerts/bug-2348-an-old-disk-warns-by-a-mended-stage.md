@@ -6,8 +6,6 @@
 
 **Cause.** The old ledger lacks the later edition, so the relay takes all the time since the backup for an absence under the old one.
 
-**Fix.** After an absence, an edit applies from the last change of its file, but from no earlier than the newest reading that the relay held at its start. See [the date of an edit](../../relays/the-date-of-an-edit.md).
+**Fix.** Open. Dating an edit by its file [was built and removed](../../relays/the-date-of-an-edit.md#the-files-time-was-removed). The old disk is byte for byte that of a relay which was down until the edit, and that relay must tell of its flood.
 
-**Left.** If the present settings are copied in after the restore, or were edited twice since the backup, the disk is that of a relay which was down until the edit. No rule can tell the two apart, and the second must tell of its flood.
-
-**Tests.** `test_an_old_disk_warns_by_no_stage_that_was_mended_since` and `after_an_absence_an_edit_applies_from_the_change_of_its_file`. `known_issue_an_old_disk_with_a_new_copy_of_the_settings_warns_by_no_former_stage` is expected to fail.
+**Test.** `test_known_issue_an_old_disk_warns_by_no_stage_that_was_mended_since`, expected to fail.

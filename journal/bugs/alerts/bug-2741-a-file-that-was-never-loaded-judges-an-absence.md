@@ -6,6 +6,6 @@
 
 **Cause.** `Loading::new` moves a change from before the newest held reading up to that reading. But such a change shows that the relay ran on without loading the file.
 
-**A fix to try.** If the file last changed before the newest reading that the relay held, date the edit from the start. Bug 2348 is not affected, since there the file is newer than the backup.
+**Fix.** An edit applies from its loading again, and [the file's time is no longer used](../../relays/the-date-of-an-edit.md#the-files-time-was-removed).
 
-**Test.** `test_known_issue_nor_does_it_after_a_crash` in `test_edits_that_are_dated_too_early.py` is expected to fail.
+**Test.** `test_nor_does_it_after_a_crash` in `test_edits_that_are_dated_too_early.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `time_since_a_change` sees the file and a link to it, but no link or directory on the way.
 
-**A fix to try.** That of bug 2741 covers a file that is older than the absence. For a newer one, take the latest change of every link on the path.
+**Fix.** An edit applies from its loading again, and [the file's time is no longer used](../../relays/the-date-of-an-edit.md#the-files-time-was-removed).
 
-**Test.** `test_known_issue_a_switched_directory_hides_no_flood` and `test_known_issue_a_switched_directory_makes_no_flood` are expected to fail.
+**Test.** `test_a_switched_directory_hides_no_flood` and `test_a_switched_directory_makes_no_flood`.

@@ -6,6 +6,6 @@
 
 **Cause.** The file's age is measured by the fast clock, and subtracted from the witnesses' time.
 
-**A fix to try.** Date the edit no earlier than the file's own time of change, and no later than the start.
+**Fix.** An edit applies from its loading again, and [the file's time is no longer used](../../relays/the-date-of-an-edit.md#the-files-time-was-removed).
 
-**Test.** `test_known_issue_a_fast_clock_hides_no_flood` and `test_known_issue_a_fast_clock_makes_no_flood` are expected to fail.
+**Test.** `test_a_fast_clock_hides_no_flood` and `test_a_fast_clock_makes_no_flood`.

@@ -6,6 +6,6 @@
 
 **Cause.** `covers` takes the first namesake, which is the lowest.
 
-**A fix to try.** Prefer a stage that equals the warning's, and then the nearest namesake.
+**Fix.** It takes the nearest namesake.
 
-**Test.** `test_known_issue_nor_does_it_if_two_stages_share_a_name` is expected to fail.
+**Test.** `test_nor_does_it_if_two_stages_share_a_name`.

@@ -6,6 +6,6 @@
 
 **Cause.** A rename and a change of mode set the inode's time of change.
 
-**A fix to try.** None is known for the program. Have the manual keep the file outside the directory that is put back.
+**Fix.** The fix that this got round has been removed, so it is [bug 2348](bug-2348-an-old-disk-warns-by-a-mended-stage.md) again.
 
-**Test.** `test_known_issue_a_file_that_is_moved_aside_for_a_restore_is_no_edit` is expected to fail.
+**Test.** That bug's.

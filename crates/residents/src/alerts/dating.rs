@@ -1,40 +1,14 @@
 //! When new settings came into force. The feed and the notices both date them by this rule.
 //!
-//! They apply from their loading. After an absence they apply from the last change of their file, since a relay
-//! whose disk has been put back may have loaded them then, and cannot know.
-//!
-//! A slow clock would have them judge readings from before the edit. So the date follows the clock forward until the
-//! witnesses have told the time.
-
-use std::time::Duration;
+//! They apply from their loading. A slow clock would have them judge readings from before the edit, so the date
+//! follows the clock forward until the witnesses have told the time.
 
 use basin_archive::Archive;
 use basin_reading::Epoch;
 use serde::{Deserialize, Serialize};
 
-use crate::Place;
-
 /// A clock that seems to have moved by less than this has only been read late.
 const JITTER_MS: u64 = 1000;
-
-/// What a relay found as it opened a reach, before it fetched any reading or chose any stages.
-pub struct Start {
-    newest_ms: Option<u64>,
-    age: Duration,
-    /// The stages that were last in force.
-    pub(super) former: Option<Place>,
-}
-
-impl Start {
-    /// `age` is the time since the settings' file last changed.
-    pub fn new(archive: &Archive, age: Duration, former: Option<Place>) -> Self {
-        Self { newest_ms: newest_ms(archive), age, former }
-    }
-}
-
-fn newest_ms(archive: &Archive) -> Option<u64> {
-    archive.newest(0..=Epoch::MAX).map(|it| archive.schedule().tick_ms(it))
-}
 
 /// What a relay knows of the time as it loads its settings.
 #[derive(Clone, Copy)]
@@ -47,13 +21,9 @@ pub struct Loading {
 }
 
 impl Loading {
-    pub fn new(archive: &Archive, clock_ms: u64, start: Option<&Start>) -> Self {
-        let newest_ms = newest_ms(archive);
-        // Without its readings it cannot tell until when it ran by the former settings.
-        let start = start.filter(|it| it.newest_ms.is_some());
-        let (age_ms, had_ms) =
-            start.map_or((0, newest_ms), |it| (it.age.as_millis() as u64, it.newest_ms));
-        let edited_ms = clock_ms.saturating_sub(age_ms).max(had_ms.map_or(0, |it| it + 1));
+    pub fn new(archive: &Archive, clock_ms: u64) -> Self {
+        let newest_ms = archive.newest(0..=Epoch::MAX).map(|it| archive.schedule().tick_ms(it));
+        let edited_ms = clock_ms.max(newest_ms.map_or(0, |it| it + 1));
         Self { clock_ms, newest_ms, edited_ms }
     }
 }

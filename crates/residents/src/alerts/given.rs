@@ -345,7 +345,10 @@ fn severity(stage: Option<&Stage>) -> Option<Severity> {
 /// or renamed.
 fn covers(warning: &Alert, stage: Option<&Stage>, settings: &Settings, at: Moment) -> bool {
     let (place, own) = (&settings.place, warning.stage.as_ref());
-    let namesake = place.stages.iter().find(|it| own.is_some_and(|own| own.name == it.name));
+    let namesake = own.and_then(|own| {
+        let namesakes = place.stages.iter().filter(|it| own.name == it.name);
+        namesakes.min_by_key(|it| it.level_mm.abs_diff(own.level_mm))
+    });
     let highest = height(namesake.or(warning.stage_on(place, at.datum_from).as_ref()));
     binds(warning, settings) && (severity(stage), height(stage)) <= (severity(own), highest)
 }

@@ -17,7 +17,8 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::peers::Heard;
-use super::{Given, Settings, Start, saved};
+use super::{Given, Settings, saved};
+use crate::Place;
 use crate::Reach;
 use crate::notices::Outbox;
 
@@ -33,8 +34,8 @@ pub struct AlertMemory {
     outboxes: Arc<Mutex<BTreeMap<ReachId, watch::Sender<Outbox>>>>,
     /// What each peer last said, by its address.
     heard: Arc<Mutex<BTreeMap<ReachId, BTreeMap<String, Heard>>>>,
-    /// Until each reach's first watcher has taken it.
-    starts: Arc<Mutex<BTreeMap<ReachId, Start>>>,
+    /// The stages that were in force before the start, until each reach's first watcher has taken them.
+    former: Arc<Mutex<BTreeMap<ReachId, Place>>>,
     /// The files that could not be read. Nothing is written over them until they have been.
     unread: Arc<Mutex<BTreeSet<PathBuf>>>,
     /// One file is written at a time. So a stalled disk holds one thread, and no write overtakes another.
@@ -45,16 +46,16 @@ impl AlertMemory {
     /// `dir` must outlast the archives: nobody else may know the name of a warning that this relay
     /// has given.
     pub fn new(dir: &Path) -> Self {
-        let (given, outboxes, heard, starts, unread, turn) = Default::default();
-        Self { dir: dir.into(), given, outboxes, heard, starts, unread, turn }
+        let (given, outboxes, heard, former, unread, turn) = Default::default();
+        Self { dir: dir.into(), given, outboxes, heard, former, unread, turn }
     }
 
-    pub fn note_the_start(&self, reach: ReachId, start: Start) {
-        lock(&self.starts).insert(reach, start);
+    pub fn note_former_stages(&self, reach: ReachId, stages: Place) {
+        lock(&self.former).insert(reach, stages);
     }
 
-    pub(super) fn take_the_start(&self, reach: ReachId) -> Option<Start> {
-        lock(&self.starts).remove(&reach)
+    pub(super) fn take_former_stages(&self, reach: ReachId) -> Option<Place> {
+        lock(&self.former).remove(&reach)
     }
 
     pub fn has_a_message(&self, reach: ReachId, now_ms: u64) -> bool {

@@ -21,7 +21,7 @@ use basin_archive::Archive;
 use basin_reading::{Epoch, Member, NodeKey, Outcome, ReachId, Roster, Schedule, Signature};
 use tempfile::TempDir;
 
-use super::{Given, Loading, Settings, Start, Watcher};
+use super::{Given, Loading, Settings, Watcher};
 use crate::Config;
 
 const EXAMPLE: &str = include_str!("../../../../examples/residents.toml");
@@ -82,7 +82,7 @@ impl Relay {
         let dir = TempDir::new().unwrap();
         let archive = Archive::open(&dir.path().join("r07"), ReachId(7), schedule).unwrap();
         archive.expect_key(schedule.epoch_at(time_ms(0)));
-        let at = Loading::new(&archive, 0, None);
+        let at = Loading::new(&archive, 0);
         let watcher = Watcher::new(settings(EXAMPLE), archive.clone(), Given::default(), at);
         Self { dir, archive, watcher, uptime_ms: 0 }
     }
@@ -100,7 +100,7 @@ impl Relay {
     }
 
     fn start_with(&mut self, given: Given, config: &str, minute: u64) {
-        let at = Loading::new(&self.archive, time_ms(minute), None);
+        let at = Loading::new(&self.archive, time_ms(minute));
         self.watcher = Watcher::new(settings(config), self.archive.clone(), given, at);
         self.uptime_ms = 0;
     }

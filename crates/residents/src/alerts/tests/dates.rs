@@ -1,7 +1,5 @@
 //! From when an edit applies, beside wrong clocks, old disks, outages and the upgrade.
 
-use std::time::Duration;
-
 use super::notices::{Agency, config};
 use super::*;
 use crate::notices::notice::Kind;
@@ -17,20 +15,23 @@ fn calm_for_ten_minutes(config: &str) -> Agency {
 }
 
 /// It starts at minute 30, and then fetches a crest of minutes 20 to 24.
-fn start_after_a_crest(agency: &mut Agency, crest_mm: i32, start: Start) -> Vec<Option<String>> {
+fn start_after_a_crest(
+    agency: &mut Agency,
+    crest_mm: i32,
+    former: Option<crate::Place>,
+) -> Vec<Option<String>> {
     agency.relay.learn(10..20, CALM_MM);
     agency.relay.learn(20..25, crest_mm);
     agency.relay.learn(25..30, CALM_MM);
-    agency.start(30, Some(start));
+    agency.start(30, former);
     agency.flow(30..31, CALM_MM);
     alerts_told(agency)
 }
 
-fn after_an_edit([old, new]: [&str; 2], minutes_ago: u64, crest_mm: i32) -> Vec<Option<String>> {
+fn after_an_edit([old, new]: [&str; 2], crest_mm: i32) -> Vec<Option<String>> {
     let mut agency = calm_for_ten_minutes(&config().replace("= 3000", old));
     agency.settings = config().replace("= 3000", new);
-    let start = Start::new(&agency.relay.archive, Duration::from_secs(60 * minutes_ago), None);
-    start_after_a_crest(&mut agency, crest_mm, start)
+    start_after_a_crest(&mut agency, crest_mm, None)
 }
 
 fn a_flood() -> [Option<String>; 2] {
@@ -38,12 +39,9 @@ fn a_flood() -> [Option<String>; 2] {
 }
 
 #[test]
-fn after_an_absence_an_edit_applies_from_the_change_of_its_file() {
-    let (raise, lower) = (["= 2000", "= 3000"], ["= 3000", "= 2000"]);
-    assert_eq!(after_an_edit(raise, 15, 2500), []);
-    assert_eq!(after_an_edit(raise, 2, 2500), a_flood());
-    assert_eq!(after_an_edit(lower, 15, 2500), a_flood());
-    assert_eq!(after_an_edit(lower, 2, 2500), []);
+fn after_an_absence_an_edit_applies_from_the_start() {
+    assert_eq!(after_an_edit(["= 2000", "= 3000"], 2500), a_flood());
+    assert_eq!(after_an_edit(["= 3000", "= 2000"], 2500), []);
 }
 
 #[test]
@@ -52,17 +50,9 @@ fn a_file_that_was_not_loaded_bears_on_no_reading_that_the_relay_has_had() {
     agency.flow(10..15, 2500);
     agency.flow(15..20, CALM_MM);
     agency.settings = config().replace("= 3000", "= 2000");
-    let start = Start::new(&agency.relay.archive, Duration::from_secs(3600), None);
-    agency.start(20, Some(start));
+    agency.start(20, None);
     agency.flow(20..21, CALM_MM);
     assert_eq!(agency.told(), []);
-}
-
-/// The relay had loaded the mended stage at minute 15, but the file is copied in after the restore.
-#[test]
-#[should_panic(expected = "a flood is told")]
-fn known_issue_an_old_disk_with_a_new_copy_of_the_settings_warns_by_no_former_stage() {
-    assert_eq!(after_an_edit(["= 2000", "= 3000"], 0, 2500), [], "a flood is told");
 }
 
 #[test]
@@ -79,9 +69,9 @@ fn an_edit_at_the_upgrade_neither_hides_a_missed_flood_nor_makes_one() {
         let judged_ms = Some(time_ms(9)).filter(|_| from != "hysteresis_mm = 100");
         let ledger = serde_json::json!({"waiting": [], "seen": [], "judged_ms": judged_ms});
         agency.outbox = serde_json::from_value(ledger).unwrap();
-        let start = Start::new(&agency.relay.archive, Duration::ZERO, Some(agency.place()));
+        let former = Some(agency.place());
         agency.settings = old.replace(from, to);
-        assert_eq!(start_after_a_crest(&mut agency, crest_mm, start), told, "{to}");
+        assert_eq!(start_after_a_crest(&mut agency, crest_mm, former), told, "{to}");
     }
 }
 

@@ -62,16 +62,14 @@ impl Agency {
         self.start(minute, None);
     }
 
-    pub fn start(&mut self, minute: u64, start: Option<Start>) {
+    pub fn start(&mut self, minute: u64, former: Option<crate::Place>) {
         let (usual, [place, _]) = (settings(&self.settings), self.place().public_and_duty());
         let (settings, relay) =
             (Settings::new(&usual.title, usual.issuer, &place), &mut self.relay);
         let given = relay.watcher.given.clone();
-        let (at, mut ledger) = (
-            Loading::new(&relay.archive, time_ms(minute), start.as_ref()),
-            self.outbox.ledger.clone(),
-        );
-        if let Some(former) = start.and_then(|it| it.former) {
+        let (at, mut ledger) =
+            (Loading::new(&relay.archive, time_ms(minute)), self.outbox.ledger.clone());
+        if let Some(former) = former {
             ledger = ledger.with_former_stages(&former, &settings, &given, at);
         }
         relay.watcher = Watcher::new(settings, relay.archive.clone(), given, at);
