@@ -381,10 +381,12 @@ fn a_liar_gets_no_more_stored_than_an_honest_station_could_send() {
     in_turn(&mut world, STATION, &[future]);
     in_turn(&mut world, STATION, &[first + 1]);
     send(&mut world, STATION, &[first + 2]);
+    // A disk that was away brings an earlier epoch, but none is taken twice.
+    in_turn(&mut world, STATION, &[first, first + 1]);
     in_turn(&mut world, STATION, &[first, first + 1]);
     in_turn(&mut world, STATION, &Vec::from_iter(first + 10..first + 16));
     in_turn(&mut world, STATION + 1, &[first + 30]);
-    assert_eq!(*stored.borrow(), [first + 1]);
+    assert_eq!(*stored.borrow(), [first + 1, first]);
     assert_eq!(world.node(witness).blamed.values().sum::<u64>(), 2);
 }
 

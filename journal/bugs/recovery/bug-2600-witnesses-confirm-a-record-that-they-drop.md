@@ -11,3 +11,4 @@ One late report from the empty disk is enough to pass the whole record. The test
 **Fix.** A witness remembers the stretches that a station has sent, and skips only those. Past 16 it joins the oldest two, so a liar still gets no epoch in twice. Asking the archive for each report was rejected, since it would put a read in every message.
 
 **Test.** `interop/test_record_on_a_disk_that_returns.py`, with both controls.
+`a_liar_gets_no_more_stored_than_an_honest_station_could_send` demanded that an earlier epoch is dropped, which is this bug. It now demands that the epoch is stored once, and that a repeat stores nothing. A liar's bound is the same: one report for each epoch.
