@@ -1,0 +1,12 @@
+# Bug 2762: a relay that lacks a closed reach's end frees its last witness (open)
+
+**Found by** an independent test of the core, beside the fix of bug 2561. It was there before that fix.
+
+**How it shows.** The only relay is paused while a reach closes. Four dead witnesses are replaced, and the fifth moves. The relay resumes, and cannot find that witness.
+`basin swap` then replaces the fifth, which has the only copy of the reach's last 50 readings. If that witness has not moved, nothing is lost. That breaks P13.
+
+**Cause.** `is_served_by` in `crates/basin/src/authority/closed_reaches.rs` takes any answer to `latest` for a whole copy. A server that has once caught up gives `latest` for good, however far behind it falls. The check of a dead leaver goes by the same function.
+
+**Fix to try.** Demand the outcome of the epoch before `closed_from`, or the last page, and no gap before it. That also serves a reach that never signed.
+
+**Test.** `interop/test_closed_reach_beside_a_stale_relay.py`, with a control.
