@@ -5,7 +5,6 @@ import os
 import signal
 import time
 
-import pytest
 from basincheck.rig.basin import RigError
 
 from support.basin import SmallBasin
@@ -46,6 +45,5 @@ def test_a_relay_that_was_away_copies_a_closed_reach_before_its_witness_goes(bas
     replace_the_last_witness(basin, has_moved=False)
 
 
-@pytest.mark.xfail(strict=True, raises=HistoryLost, reason="any `latest` passes for a whole copy")
-def test_known_issue_a_moved_witness_stays_beside_a_relay_that_lacks_the_end(basin) -> None:
+def test_a_moved_witness_stays_beside_a_relay_that_lacks_the_end(basin) -> None:
     replace_the_last_witness(basin, has_moved=True)

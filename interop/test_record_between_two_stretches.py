@@ -1,11 +1,10 @@
 """A disk returns with a record that lies between two stretches which the witnesses have taken."""
 
-import pytest
 
 from test_record_after_a_clock_is_set_right import sleep_until_second
 from test_record_after_many_outages import pass_outages
 from test_record_on_a_disk_that_returns import demand_the_crest
-from test_records_and_clocks import CALM_MM, SENDING_EPOCHS, CrestLost, River
+from test_records_and_clocks import CALM_MM, SENDING_EPOCHS, River
 from test_records_and_clocks import river as river
 
 
@@ -22,7 +21,6 @@ def test_restarted_witnesses_take_a_record_between_two_others(river: River) -> N
     demand_the_crest(river, runs_meanwhile=True, witnesses_restart=True)
 
 
-@pytest.mark.xfail(strict=True, raises=CrestLost, reason="adjoining minutes become one stretch")
-def test_known_issue_witnesses_take_a_record_between_two_others(river: River) -> None:
+def test_witnesses_take_a_record_between_two_others(river: River) -> None:
     send_an_earlier_record(river)
     demand_the_crest(river, runs_meanwhile=True, witnesses_restart=False)

@@ -11,4 +11,6 @@ The entry of bug 2563 admits the wrong date as a cost, but not the loss.
 
 **Fix to try.** Use the last outcome only while the station's clock shows an epoch before the closing, since only then is it proof. Otherwise take no time from a witness whose own clock has jumped (T2). Erase no entry by a date that only the witnesses give.
 
+**Why the fix of bug 2563 stays.** That bug lost the crest for one slow clock. This one takes three witnesses' clocks that jump in the seconds in which the record comes, and the first cure above would give up the slow clocks that show a time after the closing. No cure was built.
+
 **Test.** `interop/test_last_record_beside_fast_witnesses.py`, with a control.

@@ -11,4 +11,6 @@ The station keeps its identity, and by its clock it has a seat. So it records th
 
 **Fix to try.** Save that the seat has ended once the witnesses' time shows it, before the first report leaves. Take no level for the record after that.
 
+**Why the fix of bug 2563 stays.** That bug lost the crest for one slow clock. This one takes a restart without a link in the minutes that the clock repeats, and then a reboot, and the station counts among the 14. No cure was built.
+
 **Test.** `interop/test_leaver_on_a_slow_clock.py`, with a control.

@@ -1,4 +1,4 @@
-# Bug 2762: a relay that lacks a closed reach's end frees its last witness (open)
+# Bug 2762: a relay that lacks a closed reach's end frees its last witness
 
 **Found by** an independent test of the core, beside the fix of bug 2561. It was there before that fix.
 
@@ -7,6 +7,6 @@
 
 **Cause.** `is_served_by` in `crates/basin/src/authority/closed_reaches.rs` takes any answer to `latest` for a whole copy. A server that has once caught up gives `latest` for good, however far behind it falls. The check of a dead leaver goes by the same function.
 
-**Fix to try.** Demand the outcome of the epoch before `closed_from`, or the last page, and no gap before it. That also serves a reach that never signed.
+**Fix.** A server counts only if it does not lack the epoch before the closing. A gap further back still passes.
 
 **Test.** `interop/test_closed_reach_beside_a_stale_relay.py`, with a control.

@@ -1,4 +1,4 @@
-# Bug 2763: witnesses confirm and drop a record that lies between two stretches (open)
+# Bug 2763: witnesses confirm and drop a record that lies between two stretches
 
 **Found by** an independent test of the core. It is what the fix of [bug 2600](bug-2600-witnesses-confirm-a-record-that-they-drop.md) left.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Taken::add` in `crates/protocol/src/node/late_reports.rs` joins stretches in adjoining minutes, so up to two minutes that nobody has sent count as taken. By the code, joining the oldest two of 17 does the same to a gap of any length.
 
-**Fix to try.** Join only stretches that touch or overlap, with more room for them. Or give no answer for an epoch that lies in a joined gap until the archive has been asked.
+**Fix.** Stretches are joined only past 32, and then the nearest two, which are mostly two messages of one record. A gap can still close once there are 31 wider ones.
 
 **Test.** `interop/test_record_between_two_stretches.py`, with a control.

@@ -16,6 +16,7 @@ use basin_reading::warning::Code;
 use basin_reading::{Epoch, Member, NodeKey, Nonce};
 use basin_relay::receipts::Question;
 use futures_util::future::join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 use super::changes::leavers;
@@ -26,6 +27,7 @@ use crate::shared::source::{REQUEST_TIMEOUT, follow_rosters};
 /// A relay looks for reports to copy every five seconds.
 const COPYING_PATIENCE: Duration = Duration::from_secs(20);
 const ASK_EVERY: Duration = Duration::from_millis(250);
+const CHECKS_AT_ONCE: usize = 32;
 pub const WAIVING_ORDERS: &str =
     "order `add-witness`, and `remove-witness` with the value `despite-lacking-history`";
 
@@ -52,21 +54,26 @@ pub async fn check_leavers(
 ) -> Result<()> {
     let leaving = BTreeMap::from_iter(leaving.iter().map(|it| (it.key, it)));
     let client = Client::new(REQUEST_TIMEOUT);
-    for roster in all.iter().map(Register::newest).filter(|it| !it.is_open()) {
-        for leaver in roster.witnesses.iter().filter_map(|it| leaving.get(&it.key)) {
-            let (relays, reach, name) = (Relay::all(dir)?, roster.reach, &leaver.name);
-            let closed = Closed { roster: &roster, all, client: &client, relays: &relays };
-            ensure!(
-                closed.can_spare(leaver, &leaving).await,
-                "{reach} has closed, so no new witness takes over its readings and reports, and no \
-                 relay has yet copied all that {name} holds of them. Start a relay of this release \
-                 that serves {reach}, put that charter back at {name} if it is set aside, and try \
-                 again. A desk asks the relays that `basin enrol --relays` has named. To go on \
-                 without one, {way_out}, and keep the data of {name}"
-            );
-        }
-    }
-    Ok(())
+    let closed = Vec::from_iter(all.iter().map(Register::newest).filter(|it| !it.is_open()));
+    let check = async |roster: &KnownRoster, leaver: &Member| {
+        let (relays, reach, name) = (Relay::all(dir)?, roster.reach, &leaver.name);
+        let closed = Closed { roster, all, client: &client, relays: &relays };
+        ensure!(
+            closed.can_spare(leaver, &leaving).await,
+            "{reach} has closed, so no new witness takes over its readings and reports, and no \
+             relay has yet copied all that {name} holds of them. Start a relay of this release \
+             that serves {reach}, put that charter back at {name} if it is set aside, and try \
+             again. A desk asks the relays that `basin enrol --relays` has named. To go on \
+             without one, {way_out}, and keep the data of {name}"
+        );
+        Ok(())
+    };
+    let pairs = closed.iter().flat_map(|roster| {
+        roster.witnesses.iter().filter_map(|it| leaving.get(&it.key)).map(move |it| (roster, it))
+    });
+    // A lost witness takes seconds to time out, and a recovery waits for this.
+    let checks = stream::iter(pairs).map(|(roster, leaver)| check(roster, leaver));
+    checks.buffered(CHECKS_AT_ONCE).try_collect().await
 }
 
 /// The same for orders that were signed offline. `kept` may be out of date, and is all that `dir` holds.
@@ -149,7 +156,7 @@ impl Closed<'_> {
     }
 
     /// A server answers for `latest` only once it has caught up, but goes on answering when it is cut
-    /// off. So it must know of the closing too. The reach may never have signed.
+    /// off. So it must know of the closing too, and not lack the last epoch. The reach may never have signed.
     async fn is_served_by(&self, servers: BTreeSet<&String>) -> bool {
         let serves = async |server: &String| {
             let latest = self.client.get(server, &self.path("latest")).await.map(Answer::success);
@@ -157,8 +164,16 @@ impl Closed<'_> {
                 && closed_reaches_at(self.client, server)
                     .await
                     .contains(&self.roster.reach.to_string())
+                && self.has_the_last_epoch(server).await
         };
         join_all(servers.into_iter().map(serves)).await.contains(&true)
+    }
+
+    /// A reach that has closed before its first epoch has none, and that is no 503.
+    async fn has_the_last_epoch(&self, server: &str) -> bool {
+        let last = self.roster.annex.closed_from.unwrap_or(0).saturating_sub(1);
+        let answer = self.client.get(server, &self.path(&format!("epochs/{last}"))).await;
+        answer.is_ok_and(|it| it.status != 503)
     }
 
     /// Whether a relay says in time that it has copied this witness's reports up to the closing.

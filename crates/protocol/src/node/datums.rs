@@ -13,14 +13,17 @@ use crate::history::Outcomes;
 use crate::roster::Rosters;
 use crate::wire::Message;
 
-/// The date and the position of each roster that has changed the scale, with or without the datum, in order.
+/// The date and the position of each roster that has changed the scale or the datum, in order.
 #[derive(Default)]
 pub(super) struct DatumChanges(Vec<(Epoch, ChainPosition)>);
 
 impl DatumChanges {
     pub fn of(rosters: &Rosters) -> Self {
         let pairs = rosters.since(0).windows(2);
-        let changes = pairs.filter(|pair| pair[0].annex.scale != pair[1].annex.scale);
+        let changes = pairs.filter(|pair| {
+            let [before, after] = [&pair[0].annex, &pair[1].annex];
+            (before.scale, &before.datum) != (after.scale, &after.datum)
+        });
         Self(changes.map(|pair| (pair[1].from_epoch, pair[1].position())).collect())
     }
 

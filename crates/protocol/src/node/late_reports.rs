@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use basin_reading::{Epoch, NodeKey, Schedule, SignedReport};
+use basin_reading::{Epoch, NodeKey, SignedReport};
 
 use super::{Node, Turn};
 use crate::agreement::Report;
@@ -34,24 +34,19 @@ pub struct Sender {
 struct Taken(Vec<(Epoch, Epoch)>);
 
 impl Taken {
-    /// Beyond so many, the oldest two become one.
-    const MOST: usize = 16;
+    /// Beyond so many, the nearest two become one. Those are mostly two messages of one record.
+    const MOST: usize = 32;
 
     fn has(&self, epoch: Epoch) -> bool {
         self.0.iter().any(|(first, last)| (*first..=*last).contains(&epoch))
     }
 
-    /// A record has an entry in each minute, so stretches in adjoining minutes are one.
-    fn add(&mut self, schedule: Schedule, stretch: (Epoch, Epoch)) {
-        let minute = |epoch| LateReports::minute_of(schedule, epoch);
-        self.0.push(stretch);
-        self.0.sort_unstable();
-        self.0.dedup_by(|later, earlier| {
-            let adjoins = minute(later.0) <= minute(earlier.1) + 1;
-            adjoins.then(|| earlier.1 = earlier.1.max(later.1)).is_some()
-        });
-        if self.0.len() > Self::MOST {
-            self.0[0].1 = self.0.remove(1).1;
+    fn add(&mut self, stretch: (Epoch, Epoch)) {
+        self.0.insert(self.0.partition_point(|it| *it < stretch), stretch);
+        let gap = |at: &usize| self.0[*at].0.saturating_sub(self.0[at - 1].1);
+        if let Some(at) = (1..self.0.len()).min_by_key(gap).filter(|_| self.0.len() > Self::MOST) {
+            let (_, last) = self.0.remove(at);
+            self.0[at - 1].1 = last.max(self.0[at - 1].1);
         }
     }
 }
@@ -103,7 +98,7 @@ impl Node {
         }
         let signed = signed.iter().map(|(bytes, signature)| (from, bytes.as_slice(), *signature));
         require(verify_all(signed), Offence::Forged)?;
-        sender.taken.add(rosters.schedule(), (late.reports.first().map_or(0, |it| it.0), last));
+        sender.taken.add((late.reports.first().map_or(0, |it| it.0), last));
         sender.unanswered = Some(last);
         turn.actions.extend((!news.is_empty()).then_some(Action::LateReports(news)));
         Ok(())
