@@ -30,7 +30,6 @@ def test_a_cut_first_row_gives_no_level_as_rows_follow(station_file, tmp_path): 
     follow_a_new_file(station_file, tmp_path / "logger.csv", "@,3410,12\n")
 
 
-@pytest.mark.xfail(strict=True, raises=FalseLevelError, reason="the old file's level is forgotten")
 @pytest.mark.parametrize("addition", ["", "@,34"], ids=["copied again", "half a row"])
-def test_known_issue_nor_does_it_when_the_file_is_read_again(station_file, tmp_path, addition):  # noqa: F811
+def test_nor_does_it_when_the_file_is_read_again(station_file, tmp_path, addition):  # noqa: F811
     follow_a_new_file(station_file, tmp_path / "logger.csv", addition)

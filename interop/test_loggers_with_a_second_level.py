@@ -2,7 +2,6 @@
 
 import pytest
 
-from test_gauge_mishaps import FalseLevelError, NoReportError
 from test_loggers_of_mixed_rows import demand, sample_of  # noqa: F401
 from test_loggers_overlooked_headers import demand_no_other_level
 from test_sensor import station_file  # noqa: F401
@@ -24,9 +23,8 @@ def test_a_second_level_costs_no_row(sample_of):  # noqa: F811
     demand(sample_of(in_a_slow_rise([])), 1010)
 
 
-@pytest.mark.xfail(strict=True, raises=NoReportError, reason="the two levels seem to have crossed")
 @pytest.mark.parametrize("lines", LINES.values(), ids=LINES)
-def test_known_issue_words_beside_a_second_level_cost_no_later_row(sample_of, lines):  # noqa: F811
+def test_words_beside_a_second_level_cost_no_later_row(sample_of, lines):  # noqa: F811
     demand(sample_of(in_a_slow_rise(lines)), 1010)
 
 
@@ -39,6 +37,5 @@ def test_a_header_that_moves_the_level_gives_no_other(sample_of):  # noqa: F811
     demand_no_other_level(sample_of(with_a_new_column("time")))
 
 
-@pytest.mark.xfail(strict=True, raises=FalseLevelError, reason="it passes for a bad row")
-def test_known_issue_nor_does_a_dated_one(sample_of):  # noqa: F811
+def test_nor_does_a_dated_one(sample_of):  # noqa: F811
     demand_no_other_level(sample_of(with_a_new_column("@")))

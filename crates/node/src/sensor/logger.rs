@@ -28,7 +28,7 @@ pub(super) fn read(text: &str) -> Result<(Trace, Option<String>)> {
     read_after(text, None)
 }
 
-/// A level of the file that this one has replaced, and the times for which it still holds.
+/// The last level that was read before this text, and the times that are near it.
 pub(super) type Earlier = (i32, RangeInclusive<i64>);
 
 /// The same. The `earlier` level shows whether the first row is cut short.
@@ -62,8 +62,6 @@ impl Log {
         let (mut lines, mut rows) = (text.lines().zip(1..), rows.peekable());
         let header = lines.next().map_or("", |(header, _)| header.trim_end());
         let mut doubt = Doubt::below(header, lines_above + 1);
-        // The cells above are in other places.
-        self.last.iter_mut().for_each(|it| it.cells.clear());
         for (written, line) in lines {
             let begins_here =
                 |row: &Line| row.as_ref().map_or_else(|it| it.line, |it| it.line) <= line;
@@ -71,7 +69,7 @@ impl Log {
                 Ok(row) => self.add(&columns, row.cells, &mut widths, &mut doubt),
                 Err(bad) => Err(anyhow!(bad.cause)),
             });
-            doubt.take(written, lines_above + line);
+            doubt.take(written, lines_above + line, matches!(added, Some(Ok(()))));
             if let Some(Err(cause)) = added {
                 self.note(lines_above + line, format_args!("{cause:#}"));
             }

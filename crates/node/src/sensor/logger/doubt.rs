@@ -1,24 +1,22 @@
 //! Whether a logger's columns are still those of the header in force.
 //!
-//! Words cannot tell a remark from a header that is torn, marked as a comment or in other terms. So after
-//! any line with words, the next row with a level decides: either its numbers are in their old places, or
-//! no row counts until the next header. The more the line looks like a header, the clearer that must be.
+//! Its words cannot tell a remark from a header that is torn, marked as a comment or in other terms. So any
+//! line that may be a header leaves the columns in doubt, and the next row with a level settles it: either
+//! that row bears the columns out, or no row counts until the next header. Hardly any row can outweigh a line
+//! that itself gives the level's place to another column, since that column may well be near the level.
 
-use std::collections::BTreeSet;
-
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
 
 use super::headers::{
-    is_a_header, is_a_number, is_a_unix_time, is_made_of_starts, places, without_torn_copies,
+    is_a_header, is_a_number, is_a_unix_time, is_made_of_starts, is_torn_after_the_levels_start,
+    places, split_after_the_copy, without_torn_copies,
 };
-use super::{LEAP, NEAR_MM, dwarfs};
-use crate::measurement::has_value;
+use super::{NEAR_MM, dwarfs};
 use crate::sensor::trace::COLUMNS;
 use crate::table::{keyword, rough_cells};
 
 /// A river near its gauge's zero changes fivefold by a ripple.
 const RIPPLE_MM: u32 = 10;
-const DAY_S: f64 = 86_400.0;
 
 /// The last row that counted and had a level, unless that level may have been cut short.
 pub(super) struct Last {
@@ -28,73 +26,102 @@ pub(super) struct Last {
 
 pub(super) struct Doubt<'a> {
     header: &'a str,
-    time_at: usize,
-    level_at: usize,
-    /// The lines with words since the last level.
-    lines: Vec<Words<'a>>,
-    /// The line below which no row counts.
-    void_below: Option<usize>,
-}
-
-struct Words<'a> {
-    /// In the file, counted from 1.
+    /// The last line that may be a header, by its number in the file.
     line: usize,
-    cells: Vec<&'a str>,
-    /// It begins as another header would, so it may be torn, and narrower than its rows.
-    is_a_new_start: bool,
+    /// Rows of up to so many cells may belong to that line.
+    width: usize,
+    /// The same for what follows the time of a bad row. Here a row's empty cells count too.
+    after_the_time: usize,
+    /// That line has `level_mm` in another place.
     moves_the_level: bool,
-}
-
-/// How a line looks as the header of the next row.
-#[derive(Clone, Copy, PartialEq)]
-enum Look {
-    /// It has a time, as a bad row has.
-    Dated,
-    Undated,
-    /// It is undated, and has `level_mm` in a new place.
-    NamesTheLevel,
+    /// A bad row with a time and words may be a dated header.
+    is_dated: bool,
+    /// Where a line without `seconds` has `level_mm`. It may be an alarm.
+    claimed_place: Option<usize>,
+    is_void: bool,
 }
 
 impl<'a> Doubt<'a> {
-    /// The header's first cell may be what a power cut has left before the true header.
+    /// What a power cut has left before a header makes that header wider than its rows.
     pub fn below(header: &'a str, line: usize) -> Self {
-        let [time_at, level_at] = places(header).map(Option::unwrap_or_default);
-        let cells = rough_cells(header).skip(1).collect();
-        let lines = vec![Words { line, cells, is_a_new_start: false, moves_the_level: false }];
-        Self { header, time_at, level_at, lines, void_below: None }
+        let width = rough_cells(header).count() - 1;
+        Self {
+            header,
+            line,
+            width,
+            after_the_time: 0,
+            moves_the_level: false,
+            is_dated: false,
+            claimed_place: None,
+            is_void: false,
+        }
     }
 
     /// Takes each line below the header, once it has been tried as a row.
-    pub fn take(&mut self, written: &'a str, line: usize) {
-        if !rough_cells(written).any(is_a_word) {
+    pub fn take(&mut self, written: &str, line: usize, is_a_sound_row: bool) {
+        let is_a_word = |it: &&str| it.contains(char::is_alphabetic) && !is_a_number(it);
+        let words = rough_cells(written).filter(is_a_word).count();
+        if self.is_void && !is_a_header(without_torn_copies(written, self.header)) || words == 0 {
             return;
         }
-        let text = without_torn_copies(written, self.header);
-        let (cells, [time_at, level_at]) = (Vec::from_iter(rough_cells(text)), places(text));
-        let name = cells.get(self.level_at).map(|it| keyword(it)).unwrap_or_default();
-        let is_no_wider = cells.len() <= rough_cells(self.header).count();
-        let before_a_row = text.split(char::is_numeric).next().unwrap_or_default().trim_end();
-        // A shorter start of the header may as well be that of a new one.
-        let is_a_copy = || {
-            rough_cells(before_a_row).nth(self.level_at).is_some_and(|it| !it.is_empty())
-                && is_made_of_starts(before_a_row, &[self.header])
-        };
-        let keeps_the_time = time_at == Some(self.time_at);
-        let keeps_the_level = level_at == Some(self.level_at);
-        let has_only_names = keeps_the_time && !cells.iter().any(|it| is_a_number(it));
-        if text.trim_end().ends_with(self.header) {
-            (self.lines, self.void_below) = (Vec::new(), None);
-        } else if has_only_names && keeps_the_level && is_a_header(text) {
-            *self = Self { header: self.header, ..Self::below(text, line) };
-        } else if level_at.is_none() && is_no_wider && is_millimetres(&name) {
-            // A line of units.
-        } else if level_at.is_none() && has_only_names && is_a_name(&name) && !is_a_copy() {
-            // The line says itself that the column is another, which may well be near the level.
-            self.void_below.get_or_insert(line);
-        } else {
-            let is_a_new_start = keeps_the_time && !is_a_copy();
-            let moves_the_level = level_at.is_some() && !(keeps_the_level && is_no_wider);
-            self.lines.push(Words { line, cells, is_a_new_start, moves_the_level });
+        let (header, text) = (self.header, without_torn_copies(written, self.header).trim_end());
+        if let Some(at) = new_place_of_the_level(text, header) {
+            let has_two_claims = self.claimed_place.replace(at).is_some_and(|it| it != at);
+            self.is_void |= has_two_claims || keyword(text).contains(COLUMNS[0]);
+            self.line = line;
+            return;
+        }
+        // A header may have followed a row that was torn after its level.
+        if is_a_sound_row {
+            return self.widen(words, line);
+        }
+        let (cells, bare) = (Vec::from_iter(rough_cells(text)), text.trim_start_matches('#'));
+        let ([time_at, level_at], named) = (places(header), places(bare));
+        let has_a_number = cells.iter().any(|it| is_a_number(it));
+        if text.ends_with(header) {
+            *self = Self { width: 0, ..Self::below(header, line) };
+            return;
+        }
+        let is_a_torn_copy = is_torn_after_the_levels_start(text, header);
+        if is_a_header(text) && named == places(header) && !has_a_number {
+            let width = if is_a_torn_copy { 0 } else { cells.len() - 1 };
+            *self = Self { width, ..Self::below(header, line) };
+            return;
+        }
+        let in_the_levels_place = level_at.and_then(|at| cells.get(at)).map(|it| keyword(it));
+        let unit = in_the_levels_place.as_deref().unwrap_or_default();
+        let unit = unit.trim_start_matches(['(', '[']);
+        let gives_units = unit.starts_with("mm") || unit.starts_with("millim");
+        let has_a_name = cells.iter().any(|it| COLUMNS.iter().any(|n| keyword(it).ends_with(n)));
+        if gives_units && named[1].is_none() && cells.len() <= rough_cells(header).count() {
+            return;
+        }
+        if is_a_torn_copy {
+            // That is a whole word, so a new program is likelier to have written it than a power cut.
+            if unit == "level" {
+                self.widen(cells.len(), line);
+            }
+            return;
+        }
+        if let Some(at) = time_at.filter(|_| words > 1 && !has_a_name && is_dated(&cells, header)) {
+            self.after_the_time = self.after_the_time.max(cells.len() - at - 1);
+            self.is_dated = true;
+            self.widen(0, line);
+        } else if has_a_name || words > 1 {
+            self.widen(if has_a_name { usize::MAX } else { cells.len() }, line);
+        }
+        if !has_a_number && !is_made_of_starts(text, &[header]) {
+            self.moves_the_level |= named[1].is_some() && named[1] != level_at;
+            // Such a header says itself that the column is another, which may well be near the level.
+            // A name with digits may be a torn one that has run into a row.
+            let is_renamed = !unit.is_empty() && !unit.contains(char::is_numeric);
+            self.is_void |= places(text)[0] == time_at && is_renamed && named[1].is_none();
+        }
+    }
+
+    fn widen(&mut self, width: usize, line: usize) {
+        if width >= self.width {
+            (self.width, self.line) = (width, line);
         }
     }
 
@@ -105,110 +132,99 @@ impl<'a> Doubt<'a> {
         level_mm: Option<i32>,
         last: Option<&Last>,
     ) -> Result<()> {
-        if let Some(level_mm) = level_mm {
-            let lines = std::mem::take(&mut self.lines);
-            let is_a_header = |words: &&Words| {
-                self.look(words, row, last).is_some_and(|look| match last {
-                    Some(last) => self.have_changed(look, last, row, level_mm),
-                    None => look == Look::NamesTheLevel,
-                })
-            };
-            self.void_below = self.void_below.or(lines.iter().find(is_a_header).map(|it| it.line));
+        if let Some(level_mm) = level_mm.filter(|_| !self.is_void) {
+            let is_borne_out =
+                || last.map_or(!self.moves_the_level, |it| it.is_continued_by(row, level_mm));
+            let width = row.iter().rposition(|it| !it.is_empty()).map_or(0, |at| at + 1);
+            let may_belong = width <= self.width || row.len() <= self.after_the_time;
+            let is_refuted = |at| last.is_some_and(|it| it.rules_out(at, row, level_mm));
+            self.is_void = may_belong && !is_borne_out()
+                || self.is_dated && last.is_some_and(|it| it.signs(row, level_mm) == [true; 3])
+                || !self.claimed_place.is_none_or(is_refuted);
+            (self.is_dated, self.claimed_place) = (false, None);
+            (self.width, self.after_the_time, self.moves_the_level) = (0, 0, false);
         }
-        let Some(line) = self.void_below else { return Ok(()) };
-        bail!("line {line} may be a header with other columns, so the rows below it are void")
+        ensure!(
+            !self.is_void,
+            "line {} may be a header with other columns, so the rows below it are void",
+            self.line
+        );
+        Ok(())
     }
+}
 
-    /// `None` if the line cannot be this row's header.
-    fn look(&self, words: &Words, row: &[String], last: Option<&Last>) -> Option<Look> {
-        let cells = &words.cells;
-        // Some loggers end each row with a separator, but not the header.
-        let widest = last.map_or(0, |it| it.cells.len()).max(row.len());
-        let has_a_spare = widest > rough_cells(self.header).count()
-            && row.last().is_some_and(String::is_empty)
-            && cells.last() != Some(&"");
-        let width = row.len() - usize::from(has_a_spare);
-        // A header or a row may follow a torn line, so it is the line's end that counts.
-        let end = &cells[cells.len().saturating_sub(width)..];
-        let is_a_time = |cell: &&str| ends_in_a_time_near(cell, &row[self.time_at]);
-        let is_dated =
-            end.iter().any(is_a_time) || end.get(self.time_at).is_some_and(|it| is_a_number(it));
-        let mut after_the_time = cells.iter().rev().take_while(|it| !is_a_time(it));
-        let time_at = end.iter().position(|it| keyword(it) == COLUMNS[0]);
-        if is_dated && !words.is_a_new_start {
-            // A header has a different name over each number.
-            let rows = [row, last.map_or(row, |it| &it.cells)];
-            let has_a_number =
-                |at: usize| rows.iter().any(|it| it.get(at).is_some_and(|it| is_a_number(it)));
-            let names =
-                end.iter().enumerate().filter(|(at, it)| is_a_word(it) && has_a_number(*at));
-            (BTreeSet::from_iter(names.map(|(_, it)| it)).len() > 1).then_some(Look::Dated)
-        } else if words.moves_the_level
-            && after_the_time.any(|it| keyword(it) == COLUMNS[1])
-            // The header in force finds no time in the rows of one that moves the time.
-            && time_at.is_none_or(|at| at == self.time_at)
-        {
-            Some(Look::NamesTheLevel)
-        } else {
-            let has_names = time_at.is_some() || end.iter().filter(|it| is_a_word(it)).count() > 1;
-            (words.is_a_new_start || has_names && end.len() == width).then_some(Look::Undated)
-        }
+/// Whether the line begins as a row does. After the first column, a small number may be a column's name.
+fn is_dated(cells: &[&str], header: &str) -> bool {
+    let is_a_time = |at: usize, cell: &str| is_a_unix_time(cell) || at == 0 && is_a_number(cell);
+    places(header)[0].is_some_and(|at| cells.get(at).is_some_and(|it| is_a_time(at, it)))
+}
+
+/// Only if the line ends in a header that has `level_mm` in a new place and another name in the old, and
+/// that leaves the time where it was. The header in force would read its rows without any error.
+fn new_place_of_the_level(line: &str, header: &str) -> Option<usize> {
+    let [time, level] = COLUMNS;
+    let mentions = keyword(line).matches(level).count();
+    if mentions == 0 || line.ends_with(header) || is_made_of_starts(line, &[header]) {
+        return None;
     }
-
-    /// Whether the level may have a new unit, or may have gone to another column.
-    fn have_changed(&self, look: Look, last: &Last, row: &[String], level_mm: i32) -> bool {
-        let step_mm = level_mm.abs_diff(last.level_mm);
-        let has_leapt = step_mm > RIPPLE_MM
-            && (dwarfs(level_mm, last.level_mm) || dwarfs(last.level_mm, level_mm));
-        let may_be_the_level = |at: usize| {
-            let [before, now] = [&last.cells[..], row].map(|it| number(it.get(at)?));
-            let [old, new] = [last.level_mm, level_mm].map(|it| Some(f64::from(it)));
-            let (from, to) = (distance(old, now), distance(before, new));
-            let (nearer, further) = (from.min(to), if now.is_some() { from.max(to) } else { to });
-            let (own_step, step) = (distance(before, now), f64::from(step_mm));
-            match look {
-                // The two numbers have plainly changed places.
-                Look::Dated => further + f64::from(NEAR_MM) < own_step.min(step),
-                // One of them is nearer to the other's last number than either is to its own.
-                Look::Undated => nearer < own_step && nearer <= step,
-                // Nothing shows that the column is not the level's.
-                Look::NamesTheLevel if before.or(now).is_none() => {
-                    row.get(at).is_some_and(|it| !has_value(it))
-                }
-                Look::NamesTheLevel => nearer <= step.max(f64::from(LEAP) * own_step),
-            }
+    let [Some(time_at), Some(level_at)] = places(header) else { return None };
+    let has_a_torn_copy = mentions > 1;
+    let line = if has_a_torn_copy { split_after_the_copy(line, header).1 } else { line };
+    let cells = Vec::from_iter(rough_cells(line));
+    let mut names = Vec::from_iter(cells.iter().map(|it| keyword(it)));
+    if is_dated(&cells, header) {
+        // The header begins after the torn row. A row of the usual width may have a column of names.
+        let after_the_numbers = cells.iter().rposition(|it| is_a_number(it)).map_or(0, |at| at + 1);
+        let start = match names.iter().rposition(|it| it.ends_with(time)) {
+            Some(at) => at.checked_sub(time_at).filter(|it| *it > time_at),
+            None => (cells.len() > rough_cells(header).count()).then_some(after_the_numbers),
         };
-        let columns = 0..row.len().max(last.cells.len());
-        look != Look::Dated && has_leapt
-            || columns
-                .filter(|at| ![self.time_at, self.level_at].contains(at))
-                .any(may_be_the_level)
+        names.drain(..start.unwrap_or(names.len()));
     }
+    let is_torn_time = |at: usize| at + 1 == names.len() && time.starts_with(&names[at]);
+    let moves_the_time = (0..names.len()).any(|at| {
+        at != time_at && !names[at].is_empty() && (names[at] == time || is_torn_time(at))
+    });
+    // Numbers after the name are a row that has run into a torn remark.
+    let is_named_here = |at: usize| at != time_at && !names[at..].iter().any(|it| is_a_number(it));
+    let is_displaced = names.get(level_at).is_some_and(|it| !it.is_empty() && it != level);
+    let at = names.iter().position(|it| it == level)?;
+    (!moves_the_time && is_named_here(at) && is_displaced).then_some(at)
 }
 
-fn number(cell: &str) -> Option<f64> {
-    cell.parse().ok().filter(|it: &f64| it.is_finite())
-}
+impl Last {
+    fn is_continued_by(&self, row: &[String], level_mm: i32) -> bool {
+        self.signs(row, level_mm) == [false; 3]
+    }
 
-fn distance(a: Option<f64>, b: Option<f64>) -> f64 {
-    a.zip(b).map_or(f64::INFINITY, |(a, b)| (a - b).abs())
-}
+    /// Whether the level goes on, while the column `at` has stood still, fivefold away from it.
+    fn rules_out(&self, at: usize, row: &[String], level_mm: i32) -> bool {
+        let number = |cells: &[String]| Some(cells.get(at)?.parse::<f64>().ok()? as i32);
+        let is_far = |it: i32| dwarfs(it, self.level_mm) || dwarfs(self.level_mm, it);
+        number(&self.cells).zip(number(row)).is_some_and(|(before, now)| {
+            before.abs_diff(now) <= NEAR_MM && is_far(before) && is_far(now)
+        }) && self.is_continued_by(row, level_mm)
+    }
 
-fn is_a_word(cell: &str) -> bool {
-    cell.contains(char::is_alphabetic) && !is_a_number(cell)
-}
-
-/// A torn word may have run into it.
-fn ends_in_a_time_near(cell: &str, next: &str) -> bool {
-    let end = cell.get(cell.len().saturating_sub(next.len())..);
-    is_a_unix_time(next) && distance(end.and_then(number), number(next)) < DAY_S
-}
-
-/// A name with digits may be a torn one that has run into a row.
-fn is_a_name(cell: &str) -> bool {
-    !cell.is_empty() && !cell.contains(char::is_numeric)
-}
-
-fn is_millimetres(cell: &str) -> bool {
-    ["mm", "millim"].iter().any(|it| cell.trim_start_matches(['(', '[']).starts_with(it))
+    /// Whether the level has leapt, is another column's number, and has turned up in another column.
+    fn signs(&self, row: &[String], level_mm: i32) -> [bool; 3] {
+        let step_mm = level_mm.abs_diff(self.level_mm);
+        let has_leapt = step_mm > RIPPLE_MM
+            && (dwarfs(level_mm, self.level_mm) || dwarfs(self.level_mm, level_mm));
+        let has_the_level = |(at, cell): (usize, &String)| {
+            let Ok(value) = cell.parse::<f64>() else { return false };
+            let distance = |other: f64| (value - other).abs();
+            let before = self.cells.get(at).and_then(|it| it.parse().ok());
+            let own_step = before.map_or(f64::INFINITY, distance);
+            distance(self.level_mm.into()) < own_step.min(step_mm.into())
+        };
+        let has_moved_here = |(at, before): (usize, &String)| {
+            let is_near = |cell: &String| {
+                cell.parse().is_ok_and(|it: f64| (it - f64::from(level_mm)).abs() <= NEAR_MM.into())
+            };
+            is_near(before) && !row.get(at).is_some_and(is_near)
+        };
+        let is_another = step_mm > NEAR_MM && self.cells.iter().enumerate().any(has_moved_here);
+        [has_leapt, is_another, row.iter().enumerate().any(has_the_level)]
+    }
 }
