@@ -1,5 +1,8 @@
 """Headers that look like a torn copy or a bad row, and rows that look like a header."""
 
+import pytest
+
+from test_gauge_mishaps import NoReportError
 from test_loggers_of_mixed_rows import demand, sample_of  # noqa: F401
 from test_loggers_overlooked_headers import demand_no_other_level
 from test_sensor import station_file  # noqa: F401
@@ -39,5 +42,6 @@ def test_an_alarm_costs_no_later_row(sample_of):  # noqa: F811
     demand(sample_of(with_an_alarm("battery_mv")), 1010)
 
 
-def test_an_alarm_that_names_the_level_costs_no_later_row(sample_of):  # noqa: F811
+@pytest.mark.xfail(strict=True, raises=NoReportError, reason="it passes for a header")
+def test_known_issue_an_alarm_that_names_the_level_costs_no_later_row(sample_of):  # noqa: F811
     demand(sample_of(with_an_alarm("level_mm")), 1010)

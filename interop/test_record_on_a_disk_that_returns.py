@@ -3,7 +3,6 @@
 import shutil
 from pathlib import Path
 
-
 from test_last_records_and_clocks import STATION
 from test_records_and_clocks import SENDING_EPOCHS, WITNESSES, CrestLost, River
 from test_records_and_clocks import river as river

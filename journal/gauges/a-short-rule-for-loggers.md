@@ -1,5 +1,7 @@
 # No short rule tells a logger's headers from its remarks
 
+The rewrite that is described here [was undone](#why-it-was-undone).
+
 ## The problem
 
 Each patch of [the doubt about a logger's columns](columns-in-doubt.md) bred a bug, last 2464, 2465 and 2466. The aim was one rule of three sentences. Its demands, in order: no wrong level, a bad row costs that row alone, and no flood is held back.
@@ -26,7 +28,7 @@ Each cell has the wrong, withheld and right levels.
 - **Words alone:** every line of words that fits the next row voids the rows. It is the safest, but a remark silences a calm river for the day.
 - **One test:** a line without a time that is as wide as the next row is a remark if the level has not changed fivefold, and no other column is nearer to it. This is the rule of three sentences (commit "Try one test for every line of words in a logger's file"). It believes a header that names the level's new place whenever the new column is within fivefold, and leaves bug 2465 open.
 - To put every line with a word to that test fails five unit tests, since a bad row then holds back a flood.
-- **Three tests,** chosen: one comparison of two rows, which is stricter the more the line looks like a header.
+- **Three tests,** chosen at first: one comparison of two rows, which is stricter the more the line looks like a header.
 
 So the aim was missed. The widths and flags that the patches had left are gone, and a line is now judged when its next row is known. But `doubt.rs` has grown from 193 lines to 229, and the manual needs a table of four rows beside its three sentences. Each of three deletions from `headers.rs` failed a test or withheld more, and a fourth would have let a torn header widen the rows that count.
 
@@ -60,3 +62,21 @@ The gain is not for every file: 25 that were withheld are now wrong, and 45 the 
 | A time and two words, then `5200,12` | A bad row in a flash flood | A dated header with a new unit | Reports 5,200 mm |
 
 The last two are nearly all the wrong levels that are left. To withhold them is the rule of words alone. It would let a remark or a fault silence a station, which is far commoner than a header without its two names, and which earlier tests forbid.
+
+## Why it was undone
+
+An independent test drew files as real loggers write them, and found the rewrite worse in plain use. One harmless line beside a second column of levels silenced a station (bug 2740), and a dated header gave a wrong level (2744). The totals above had hidden both, since a gain in one file offset a loss in another.
+
+So the code of the column "Before" is back, and a fix was kept only if it made no single file worse. That was measured on the 15,120 crossed files and the test's 4,220, with both versions in one program.
+
+| Before, then now | Crossed files | The test's files |
+|---|---|---|
+| Wrong, then withheld | 104 | 0 |
+| Wrong in both | 2,278 | 207 |
+| Withheld in both | 6,837 | 1,710 |
+| Right in both | 5,901 | 2,303 |
+| Worse in any way | 0 | 0 |
+
+Narrow fixes of 2464 and 2465 stay. That of 2466 (commit "Go back to the earlier doubt about a logger's columns, and try three narrow fixes") made none of these files worse, and read 62 more. But it gave a wrong level in an older unit test, so that bug is open again.
+
+The rewrite's gains are given up too: 443 more crossed files are wrong than with it, and 368 fewer are right. Among those are 24 with a sound new header. The crossed test's limits are the figures of the present code.

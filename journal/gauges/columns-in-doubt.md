@@ -30,7 +30,7 @@ The seeded files found these in the first draft:
 - A level that a power cut had shortened served as the last level, so the next sound row looked like a leap.
 
 An independent test then showed that one row must not outweigh a line that names the level's new place (bug 2360), and that a dated bad row or a torn copy is no header (bug 2361).
-[A later design](a-short-rule-for-loggers.md) replaced the code of those patches.
+[A later design](a-short-rule-for-loggers.md) replaced the code of those patches, and was undone.
 
 ## What is left
 

@@ -6,6 +6,6 @@
 
 **Cause.** `is_torn_after_the_levels_start` takes any start of the header for a torn copy, and `Doubt::take` then casts no doubt.
 
-**Fix.** A torn copy that is as wide as the next row is judged like any other line of words, so a fivefold change voids the rows. In a file of two columns a true torn copy with a line end now does so too, if the river changes fivefold across it: the two files are the same. See [the design](../../gauges/a-short-rule-for-loggers.md).
+**Fix.** A start of the header that ends in the whole word `level` leaves the columns in doubt, so a fivefold change voids the rows. A true copy that is torn just there and gets a line end does so too: the two files are the same. This replaces the fix of [the rewrite](../../gauges/a-short-rule-for-loggers.md#why-it-was-undone).
 
 **Tests.** `test_a_column_that_is_renamed_level_gives_none`, and `neither_a_start_of_the_header_nor_a_time_hides_a_new_header`.

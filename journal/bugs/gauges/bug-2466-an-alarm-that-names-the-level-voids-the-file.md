@@ -6,6 +6,6 @@
 
 **Cause.** `displaces_the_level` takes the words after the last number for a header that follows a torn row, and no row can outweigh that.
 
-**Fix.** A line with `level_mm` in a new place is a remark if the next row shows that no other column can be the level: each has stood nearly still, far from the level. Beside a second sensor or an empty column the rows are still void. See [the design](../../gauges/a-short-rule-for-loggers.md).
+**Open again.** Its fix went with [the rewrite](../../gauges/a-short-rule-for-loggers.md#why-it-was-undone). A narrow one let the next row clear the line if the named column stood still, fivefold away from the level. It gave a wrong level in `no_row_outweighs_a_header_that_moves_the_level`, where it read `NaN` as zero. A code for no data on both sides of a true header would pass in the same way, so it was removed.
 
-**Tests.** `test_an_alarm_that_names_the_level_costs_no_later_row`, and `no_odd_line_costs_a_later_row_while_no_other_number_is_near_the_level`.
+**Test.** `test_known_issue_an_alarm_that_names_the_level_costs_no_later_row` is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** `have_changed` takes `Look::Undated` for a header if either number is nearer to the last value of the other, with no margin. Two sensors of one river do that whenever it rises by more than their difference. And `look` seeks the time only in the end of a line, so a dated row that is wider than the next counts as undated.
 
-**A fix to try.** Demand a margin such as `NEAR_MM`, as `Look::Dated` does: a column that is so near the level does little harm in its place. Take a line that begins with a time for dated unless its end names a column.
+**Fix.** The earlier code is back in place of [the rewrite](../../gauges/a-short-rule-for-loggers.md#why-it-was-undone).
 
-**Test.** `test_known_issue_words_beside_a_second_level_cost_no_later_row` is expected to fail.
+**Test.** `test_words_beside_a_second_level_cost_no_later_row`.

@@ -6,6 +6,6 @@
 
 **Cause.** `look` tests for a date before it tests for `level_mm`, and `Look::Dated` needs two numbers that change places exactly.
 
-**A fix to try.** Try `Look::NamesTheLevel` first. It already lets the alarms of bug 2466 pass.
+**Fix.** The earlier code is back in place of [the rewrite](../../gauges/a-short-rule-for-loggers.md#why-it-was-undone).
 
-**Test.** `test_known_issue_nor_does_a_dated_one` is expected to fail.
+**Test.** `test_nor_does_a_dated_one`.

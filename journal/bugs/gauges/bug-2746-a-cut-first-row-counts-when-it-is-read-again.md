@@ -6,6 +6,6 @@
 
 **Cause.** `read_a_loggers` takes the earlier level from the last reading of the file, which by then is of the same file. So the cut row counts, and the whole row is left out as too wide.
 
-**A fix to try.** Keep the old file's level until it has expired, whatever is read meanwhile.
+**Fix.** The last level also judges a first row that is up to `max_age_s` older than it.
 
-**Test.** `test_known_issue_nor_does_it_when_the_file_is_read_again` is expected to fail.
+**Test.** `test_nor_does_it_when_the_file_is_read_again`.

@@ -2,8 +2,8 @@
 //!
 //! Its words cannot tell a remark from a header that is torn, marked as a comment or in other terms. So any
 //! line that may be a header leaves the columns in doubt, and the next row with a level settles it: either
-//! that row bears the columns out, or no row counts until the next header. Hardly any row can outweigh a line
-//! that itself gives the level's place to another column, since that column may well be near the level.
+//! that row bears the columns out, or no row counts until the next header. No row can outweigh a line that
+//! itself gives the level's place to another column, since that column may well be near the level.
 
 use anyhow::{Result, ensure};
 
@@ -36,8 +36,6 @@ pub(super) struct Doubt<'a> {
     moves_the_level: bool,
     /// A bad row with a time and words may be a dated header.
     is_dated: bool,
-    /// Where a line without `seconds` has `level_mm`. It may be an alarm.
-    claimed_place: Option<usize>,
     is_void: bool,
 }
 
@@ -52,7 +50,6 @@ impl<'a> Doubt<'a> {
             after_the_time: 0,
             moves_the_level: false,
             is_dated: false,
-            claimed_place: None,
             is_void: false,
         }
     }
@@ -64,17 +61,15 @@ impl<'a> Doubt<'a> {
         if self.is_void && !is_a_header(without_torn_copies(written, self.header)) || words == 0 {
             return;
         }
-        let (header, text) = (self.header, without_torn_copies(written, self.header).trim_end());
-        if let Some(at) = new_place_of_the_level(text, header) {
-            let has_two_claims = self.claimed_place.replace(at).is_some_and(|it| it != at);
-            self.is_void |= has_two_claims || keyword(text).contains(COLUMNS[0]);
-            self.line = line;
+        if displaces_the_level(without_torn_copies(written, self.header).trim_end(), self.header) {
+            (self.is_void, self.line) = (true, line);
             return;
         }
         // A header may have followed a row that was torn after its level.
         if is_a_sound_row {
             return self.widen(words, line);
         }
+        let (header, text) = (self.header, without_torn_copies(written, self.header).trim_end());
         let (cells, bare) = (Vec::from_iter(rough_cells(text)), text.trim_start_matches('#'));
         let ([time_at, level_at], named) = (places(header), places(bare));
         let has_a_number = cells.iter().any(|it| is_a_number(it));
@@ -137,11 +132,9 @@ impl<'a> Doubt<'a> {
                 || last.map_or(!self.moves_the_level, |it| it.is_continued_by(row, level_mm));
             let width = row.iter().rposition(|it| !it.is_empty()).map_or(0, |at| at + 1);
             let may_belong = width <= self.width || row.len() <= self.after_the_time;
-            let is_refuted = |at| last.is_some_and(|it| it.rules_out(at, row, level_mm));
-            self.is_void = may_belong && !is_borne_out()
-                || self.is_dated && last.is_some_and(|it| it.signs(row, level_mm) == [true; 3])
-                || !self.claimed_place.is_none_or(is_refuted);
-            (self.is_dated, self.claimed_place) = (false, None);
+            let has_swapped = || last.is_some_and(|it| it.signs(row, level_mm) == [true; 3]);
+            self.is_void = may_belong && !is_borne_out() || self.is_dated && has_swapped();
+            self.is_dated = false;
             (self.width, self.after_the_time, self.moves_the_level) = (0, 0, false);
         }
         ensure!(
@@ -159,15 +152,15 @@ fn is_dated(cells: &[&str], header: &str) -> bool {
     places(header)[0].is_some_and(|at| cells.get(at).is_some_and(|it| is_a_time(at, it)))
 }
 
-/// Only if the line ends in a header that has `level_mm` in a new place and another name in the old, and
+/// Whether the line ends in a header that has `level_mm` in a new place and another name in the old, and
 /// that leaves the time where it was. The header in force would read its rows without any error.
-fn new_place_of_the_level(line: &str, header: &str) -> Option<usize> {
+fn displaces_the_level(line: &str, header: &str) -> bool {
     let [time, level] = COLUMNS;
     let mentions = keyword(line).matches(level).count();
     if mentions == 0 || line.ends_with(header) || is_made_of_starts(line, &[header]) {
-        return None;
+        return false;
     }
-    let [Some(time_at), Some(level_at)] = places(header) else { return None };
+    let [Some(time_at), Some(level_at)] = places(header) else { return false };
     let has_a_torn_copy = mentions > 1;
     let line = if has_a_torn_copy { split_after_the_copy(line, header).1 } else { line };
     let cells = Vec::from_iter(rough_cells(line));
@@ -187,23 +180,14 @@ fn new_place_of_the_level(line: &str, header: &str) -> Option<usize> {
     });
     // Numbers after the name are a row that has run into a torn remark.
     let is_named_here = |at: usize| at != time_at && !names[at..].iter().any(|it| is_a_number(it));
-    let is_displaced = names.get(level_at).is_some_and(|it| !it.is_empty() && it != level);
-    let at = names.iter().position(|it| it == level)?;
-    (!moves_the_time && is_named_here(at) && is_displaced).then_some(at)
+    !moves_the_time
+        && names.iter().position(|it| it == level).is_some_and(is_named_here)
+        && names.get(level_at).is_some_and(|it| !it.is_empty() && it != level)
 }
 
 impl Last {
     fn is_continued_by(&self, row: &[String], level_mm: i32) -> bool {
         self.signs(row, level_mm) == [false; 3]
-    }
-
-    /// Whether the level goes on, while the column `at` has stood still, fivefold away from it.
-    fn rules_out(&self, at: usize, row: &[String], level_mm: i32) -> bool {
-        let number = |cells: &[String]| Some(cells.get(at)?.parse::<f64>().ok()? as i32);
-        let is_far = |it: i32| dwarfs(it, self.level_mm) || dwarfs(self.level_mm, it);
-        number(&self.cells).zip(number(row)).is_some_and(|(before, now)| {
-            before.abs_diff(now) <= NEAR_MM && is_far(before) && is_far(now)
-        }) && self.is_continued_by(row, level_mm)
     }
 
     /// Whether the level has leapt, is another column's number, and has turned up in another column.
