@@ -6,6 +6,6 @@
 
 **Cause.** `Doubt::take` lets a dated line cast doubt only on rows that fit in the cells after its time.
 
-**Fix.** A dated line of words voids the rows if the level has changed fivefold by changing places with another number. Nearer numbers still pass, since a radar's distance and its level cross in a flood. So does a new column or unit. This replaces the fix of [the rewrite](../../gauges/a-short-rule-for-loggers.md#why-it-was-undone).
+**Fix.** A dated line of words voids the rows if the level has changed fivefold by changing places with another number. Nearer numbers still pass, since a radar's distance and its level cross in a flood. So does a new column or unit, and a swap whose first row lacks the level. This replaces the fix of [the rewrite](../../gauges/a-short-rule-for-loggers.md#why-it-was-undone).
 
 **Tests.** `test_a_dated_header_gives_no_other_level`, and `neither_a_start_of_the_header_nor_a_time_hides_a_new_header`.

@@ -189,6 +189,8 @@ fn known_issue_no_remark_withholds_a_level() {
 #[test]
 fn neither_a_start_of_the_header_nor_a_time_hides_a_new_header() {
     assert_eq!(outcome("level_mm", "seconds,level", "level", RIVERS[3], true), Outcome::Withheld);
-    let swapped = headers(&["@"], &["volts,level_mm"], "stage");
-    assert_eq!(count(&swapped, &["level_mm,volts"], &RIVERS[..5])[0], 0);
+    for river in &RIVERS[..5] {
+        let swapped = outcome("level_mm,volts", "@,volts,stage", "volts,level_mm", *river, true);
+        assert_eq!(swapped, Outcome::Withheld);
+    }
 }
