@@ -237,8 +237,8 @@ impl TraceFile {
         let (last, most_ms) =
             (self.trace.row_at(i64::MAX), 1000 * i64::from(self.max_age_s.unwrap_or(0)));
         // The same file may be read again, and then its first row is older than the last level.
-        let times_ms = last.offset_ms - most_ms..=last.offset_ms + most_ms;
-        let earlier = last.level_mm().ok().map(|it| (it, times_ms));
+        let times_ms = || last.offset_ms - most_ms..=last.offset_ms + most_ms;
+        let earlier = last.level_mm().ok().map(|it| (it, times_ms()));
         let (trace, bad_row) = logger::read_after(ended(text), earlier)?;
         self.has_warned &= bad_row == self.bad_row;
         self.bad_row = bad_row;
