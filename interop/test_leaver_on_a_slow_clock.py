@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import time
 
 import pytest
@@ -9,15 +10,26 @@ import pytest
 from support.saved import Saved
 from support.system import get_json, wait_for
 from test_last_records_and_clocks import STATION, record_a_crest, swap_it_out
-from test_record_after_a_reboot import boot
 from test_records_and_clocks import SENDING_EPOCHS, River
 from test_records_and_clocks import river as river
 
 SLOW_S, LATER_MM = 70, 5000
+OTHER_BOOT = "01234567-89ab-4def-8123-456789abcdef\n"
 
 
 class WrongReport(Exception):
     """A witness has a level that the river first had after the station had left."""
+
+
+def boot(river: River, *, anew: bool) -> subprocess.Popen[bytes]:
+    """Only the station sees the other boot's id."""
+    argv = list(river.basin.cluster.processes[STATION].argv)
+    if anew:
+        (boot_id := river.gauge.with_name("boot_id")).write_text(OTHER_BOOT)
+        script = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
+        argv = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, str(boot_id), *argv]
+    with river.clock.for_new_processes():
+        return subprocess.Popen(argv, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
 
 def levels_at(river: River, server: str, epoch: int) -> list[int]:

@@ -6,6 +6,8 @@
 
 | Entry | About |
 |---|---|
+| [a-short-rule-for-loggers](a-short-rule-for-loggers.md) | No short rule tells a logger's headers from its remarks |
+| [two-gauge-faults-that-stay](two-gauge-faults-that-stay.md) | Two fixes for gauges that were built and removed |
 | [columns-in-doubt](columns-in-doubt.md) | A logger's columns are in doubt after any line that may be a header |
 | [real-loggers-and-unchecked-gauges](real-loggers-and-unchecked-gauges.md) | A station doubts an unchecked gauge, and a logger's rows one by one |
 

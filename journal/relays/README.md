@@ -6,6 +6,8 @@
 
 | Entry | About |
 |---|---|
+| [messages-that-no-relay-can-end](messages-that-no-relay-can-end.md) | Three faults of the feed that stay |
+| [the-date-of-an-edit](the-date-of-an-edit.md) | The feed and the notices share the date of an edit, and the end of a warning |
 | [settings-in-force](settings-in-force.md) | Each epoch is judged by the settings of its time |
 | [proofs-of-a-datum](proofs-of-a-datum.md) | Proofs of a datum |
 | [reports-outlast-their-keepers](reports-outlast-their-keepers.md) | Reports outlast their keepers |

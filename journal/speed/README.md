@@ -6,6 +6,7 @@
 
 | Entry | About |
 |---|---|
+| [last-reports-of-parked-reaches](last-reports-of-parked-reaches.md) | What it costs to take a parked reach for a dark one |
 | [a-doubling-step-for-a-link](a-doubling-step-for-a-link.md) | A doubling step for a link's places |
 | [runs-of-earlier-builds](runs-of-earlier-builds.md) | Runs of earlier builds |
 | [overload-before-and-after](overload-before-and-after.md) | Overload, before and after |

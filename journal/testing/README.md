@@ -6,6 +6,7 @@
 
 | Entry | About |
 |---|---|
+| [the-bugs-scripts-on-0-4-0](the-bugs-scripts-on-0-4-0.md) | The bugs' scripts on 0.4.0 |
 | [a-record-of-b8391fd2](a-record-of-b8391fd2.md) | A record of clients after the later fixes, checked against every promise |
 | [a-record-of-b1f71a11](a-record-of-b1f71a11.md) | A record of clients, checked against every promise |
 | [the-fixes-to-heirs-and-to-history-at-relays](the-fixes-to-heirs-and-to-history-at-relays.md) | An independent test of the fixes for bugs 1600 to 1603 |

@@ -71,18 +71,18 @@
 | [1981](bug-1981-an-added-stage-warns-of-a-past-crest.md) | An added public stage raises an alert for a crest that the relay had watched | See the entry |
 | [2063](bug-2063-an-emptied-relay-tells-of-a-false-flood.md) | An emptied relay tells the duty officer of a stage that was not reached | See the entry |
 | [2066](bug-2066-a-warning-outlasts-a-lost-pin-dir.md) | A warning outlasts its flood after a relay has lost its `pin_dir` | See the entry |
-| [2080](bug-2080-a-mistyped-stage-lifts-the-pages-warning.md) | A mistyped stage lifts the warning on the residents' page (open) | See the entry |
-| [2082](bug-2082-a-lowered-stage-hides-a-missed-crest.md) | A lowered stage hides a major crest that the relay has missed (open) | See the entry |
-| [2083](bug-2083-a-name-that-moves-up-hides-the-top-stage.md) | A new top stage is never told if it takes the old top stage's name (open) | See the entry |
-| [2085](bug-2085-an-edit-after-a-new-datum-warns-of-a-past-flood.md) | After a change of datum, an edit raises an alert for a flood that is over (open) | See the entry |
-| [2086](bug-2086-a-stage-that-becomes-notify-only-hides-a-missed-crest.md) | A missed crest is untold if its stage has become `notify_only` (open) | See the entry |
-| [2087](bug-2087-an-edit-and-a-new-datum-hide-a-missed-crest.md) | An edit and a new datum together hide a missed crest from the duty officer (open) | See the entry |
-| [2089](bug-2089-the-chart-draws-another-datums-stages.md) | The hydrograph draws another datum's stages against the level (open) | See the entry |
-| [2090](bug-2090-a-raised-stage-gives-an-all-clear-for-the-past.md) | A raised lowest stage gives an alert and an all clear for the past (open) | See the entry |
-| [2091](bug-2091-a-new-datum-lifts-the-pages-warning.md) | A change of datum lifts the page's warning while the river is within the hysteresis (open) | See the entry |
-| [2092](bug-2092-the-list-of-alerts-marks-the-wrong-warning.md) | `/alerts.html` says for ever that an expired warning stands (open) | See the entry |
-| [2093](bug-2093-a-stage-that-was-once-too-low-is-never-told-again.md) | A duty stage that was once set too low is never told again (open) | See the entry |
-| [2094](bug-2094-an-exercise-becomes-a-real-notice.md) | The end of an exercise posts a real notice of an extreme flood (open) | See the entry |
+| [2080](bug-2080-a-mistyped-stage-lifts-the-pages-warning.md) | A mistyped stage lifts the warning on the residents' page | See the entry |
+| [2082](bug-2082-a-lowered-stage-hides-a-missed-crest.md) | A lowered stage hides a major crest that the relay has missed | See the entry |
+| [2083](bug-2083-a-name-that-moves-up-hides-the-top-stage.md) | A new top stage is never told if it takes the old top stage's name | See the entry |
+| [2085](bug-2085-an-edit-after-a-new-datum-warns-of-a-past-flood.md) | After a change of datum, an edit raises an alert for a flood that is over | See the entry |
+| [2086](bug-2086-a-stage-that-becomes-notify-only-hides-a-missed-crest.md) | A missed crest is untold if its stage has become `notify_only` | See the entry |
+| [2087](bug-2087-an-edit-and-a-new-datum-hide-a-missed-crest.md) | An edit and a new datum together hide a missed crest from the duty officer | See the entry |
+| [2089](bug-2089-the-chart-draws-another-datums-stages.md) | The hydrograph draws another datum's stages against the level | See the entry |
+| [2090](bug-2090-a-raised-stage-gives-an-all-clear-for-the-past.md) | A raised lowest stage gives an alert and an all clear for the past | See the entry |
+| [2091](bug-2091-a-new-datum-lifts-the-pages-warning.md) | A change of datum lifts the page's warning while the river is within the hysteresis | See the entry |
+| [2092](bug-2092-the-list-of-alerts-marks-the-wrong-warning.md) | `/alerts.html` says for ever that an expired warning stands | See the entry |
+| [2093](bug-2093-a-stage-that-was-once-too-low-is-never-told-again.md) | A duty stage that was once set too low is never told again | See the entry |
+| [2094](bug-2094-an-exercise-becomes-a-real-notice.md) | The end of an exercise posts a real notice of an extreme flood | See the entry |
 | [2340](bug-2340-settings-without-notify-leave-a-false-flood.md) | Settings that are loaded without `[notify]` leave a false flood for the agency | See the entry |
 | [2341](bug-2341-a-missed-warning-never-ends.md) | A missed warning by former settings never gets its all clear | See the entry |
 | [2342](bug-2342-a-lesser-message-supersedes-a-standing-flood.md) | An exercise or a mistyped stage supersedes a real flood that still stands | See the entry |
@@ -96,3 +96,13 @@
 | [2461](bug-2461-a-past-crest-raises-an-equally-severe-stage.md) | A crest from before an edit raises an equally severe stage | See the entry |
 | [2462](bug-2462-a-slow-clock-lowers-a-stage-in-the-past.md) | A slow clock lets the feed judge the past by a lowered stage | See the entry |
 | [2463](bug-2463-an-edit-in-an-outage-tells-of-no-stage.md) | An edit in an outage of the witnesses tells of no stage | See the entry |
+| [2520](bug-2520-an-exercises-crest-raises-a-real-warning.md) | An exercise's crest raised a real warning | See the entry |
+| [2521](bug-2521-an-all-clear-by-an-old-reading.md) | A missed warning got its all clear by an old reading | See the entry |
+| [2522](bug-2522-a-fast-clocks-warning-was-kept.md) | A warning by a fast clock was kept after the clock was put right | See the entry |
+| [2581](bug-2581-tables-in-several-lists-move-a-stage-untold.md) | Tables that come in several lists move a stage, and each list says that they do not | See the entry |
+| [2741](bug-2741-a-file-that-was-never-loaded-judges-an-absence.md) | A file that was never loaded judges a whole absence | See the entry |
+| [2742](bug-2742-a-switched-directory-judges-the-past.md) | A switched directory of settings judges the past | See the entry |
+| [2743](bug-2743-a-fast-clock-dates-an-edit-too-early.md) | A fast clock at the start dates an edit too early | See the entry |
+| [2745](bug-2745-an-edit-lowers-a-warning-among-namesakes.md) | Any edit lowers a warning if two stages share a name | See the entry |
+| [2747](bug-2747-a-file-that-is-moved-aside-counts-as-an-edit.md) | Settings that are moved aside for a restore count as an edit | See the entry |
+| [2748](bug-2748-a-duty-stage-that-is-edited-at-the-upgrade.md) | A duty officer's stage that is edited at the upgrade judges the absence | See the entry |

@@ -36,4 +36,8 @@
 | [2060](bug-2060-a-fast-clock-spoils-a-record.md) | A fast clock loses or misdates a cut-off station's record | See the entry |
 | [2180](bug-2180-a-reset-clock-saves-no-record.md) | A station whose clock starts before its last report keeps no record | See the entry |
 | [2362](bug-2362-a-clock-that-is-set-right-merges-minutes.md) | A clock that is set right in an outage costs crests | See the entry |
-| [2601](bug-2601-a-reboot-on-a-slow-clock-merges-minutes.md) | A reboot on a slow clock costs a crest of the outage (open) | See the entry |
+| [2601](bug-2601-a-reboot-on-a-slow-clock-merges-minutes.md) | A reboot on a slow clock costs a crest of the outage | See the entry |
+| [2563](bug-2563-a-slow-clock-outlasts-the-seat.md) | Bugs 2563 and 2564: a station without a seat did not give its record | See the entry |
+| [2565](bug-2565-a-restart-loses-undated-levels.md) | A restart of the program lost the levels that only the boot clock can date | See the entry |
+| [2760](bug-2760-fast-witnesses-misdate-a-closed-reachs-record.md) | Witnesses whose clocks jump ahead misdate or destroy a closed reach's last record (open) | See the entry |
+| [2761](bug-2761-a-slow-leaver-reports-an-epoch-twice.md) | A leaver on a slow clock signs two reports for one epoch (open) | See the entry |

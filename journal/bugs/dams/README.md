@@ -35,3 +35,13 @@
 | [1440](bug-1440-a-rollback-forgets-the-datum.md) | A dam that is rolled back forgets its datum | See the entry |
 | [1441](bug-1441-a-renamed-dam-passes-over-a-damaged-voucher.md) | A renamed dam passes over its damaged voucher | See the entry |
 | [2222](bug-2222-a-hung-relay-behind-the-cache-costs-two-epochs.md) | A hung relay behind the cache costs a dam two epochs | See the entry |
+| [2622](bug-2622-no-level-over-tls-and-a-satellite.md) | A dam behind a satellite never gets a level over TLS | See the entry |
+| [2623](bug-2623-a-dam-fills-its-own-narrow-link.md) | A dam fills its own narrow link with vouchers that it gives up | See the entry |
+| [2624](bug-2624-no-second-stream-after-a-missed-epoch.md) | A dam opens no second stream after a missed epoch | See the entry |
+| [2631](bug-2631-a-hung-relay-delays-a-dams-start.md) | A hung relay behind the cache delays a dam's start | See the entry |
+| [2800](bug-2800-a-new-stream-takes-a-dead-idle-connection.md) | A dam's new stream takes a dead idle connection | See the entry |
+| [2801](bug-2801-a-lost-request-costs-a-dam-ten-seconds.md) | A lost request costs a dam 10 s | See the entry |
+| [2802](bug-2802-reports-overtake-latest.md) | A far dam shows quality 6 in a healthy reach after its stream opens | See the entry |
+| [2803](bug-2803-a-far-dam-cannot-connect-to-a-name-with-three-addresses.md) | A dam behind a satellite cannot connect to a name with three addresses | See the entry |
+| [2804](bug-2804-a-far-dam-does-not-stop-on-a-wrong-key.md) | A far dam does not stop on another reach's key | See the entry |
+| [2806](bug-2806-a-source-without-the-time-fills-a-narrow-link.md) | A source that cannot tell the time fills a dam's narrow link | See the entry |

@@ -66,8 +66,8 @@
 | [1982](bug-1982-one-bad-line-voids-a-loggers-file.md) | One bad line that names a column voids the rest of a logger's file | See the entry |
 | [1983](bug-1983-a-new-header-after-a-copy-of-the-old.md) | A new header after a copy of the old one makes another column the level | See the entry |
 | [1985](bug-1985-a-turn-within-a-gap.md) | `calibrate fit` counts a turn that lies in a gap of the station's record | See the entry |
-| [2081](bug-2081-a-header-after-its-own-torn-copy.md) | A header that follows its own torn copy makes another column the level (open) | See the entry |
-| [2088](bug-2088-a-header-with-neither-name.md) | A new header with neither name makes another column the level (open) | See the entry |
+| [2081](bug-2081-a-header-after-its-own-torn-copy.md) | A header that follows its own torn copy makes another column the level | See the entry |
+| [2088](bug-2088-a-header-with-neither-name.md) | A new header with neither name makes another column the level | See the entry |
 | [2140](bug-2140-a-command-reads-the-share.md) | A gauge's command could read the key share | See the entry |
 | [2280](bug-2280-an-upgrade-silences-commands.md) | The upgrade silences every command that makes a file where it runs | See the entry |
 | [2281](bug-2281-a-command-cannot-read-a-replaced-file.md) | A slow command can never read a file that its logger often replaces | See the entry |
@@ -76,3 +76,7 @@
 | [2464](bug-2464-a-column-named-level-passes-for-a-torn-copy.md) | A header that renames the column to `level` passes for a torn copy | See the entry |
 | [2465](bug-2465-a-dated-header-passes-for-a-bad-row.md) | A header that begins with the time passes for a bad row | See the entry |
 | [2466](bug-2466-an-alarm-that-names-the-level-voids-the-file.md) | An alarm that names the level voids the rest of a logger's file | See the entry |
+| [2540](bug-2540-a-cut-first-row-after-a-known-level.md) | A cut first row passes though the station knows the last level | See the entry |
+| [2740](bug-2740-words-beside-a-second-level-void-the-file.md) | Words beside a second column of levels void the rest of a logger's file | See the entry |
+| [2744](bug-2744-a-dated-header-that-names-the-level-passes.md) | A dated header that moves `level_mm` passes for a bad row | See the entry |
+| [2746](bug-2746-a-cut-first-row-counts-when-it-is-read-again.md) | A cut first row counts when its file is read again | See the entry |

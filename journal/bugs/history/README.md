@@ -69,15 +69,21 @@
 | [1822](bug-1822-long-outages-lost-their-start.md) | An outage of months lost its oldest reports | See the entry |
 | [1825](bug-1825-a-gap-was-filled-without-its-reports.md) | A relay served a reading from a gap long before it had the reports | See the entry |
 | [1827](bug-1827-an-old-relay-did-not-know-a-new-one.md) | An old relay could not get reports back from a new one | See the entry |
-| [1833](bug-1833-reports-of-a-roster-without-a-voucher.md) | The reports of a roster that never got a voucher have no proof (open) | See the entry |
+| [1833](bug-1833-reports-of-a-roster-without-a-voucher.md) | The reports of a roster that never got a voucher have no proof | See the entry |
 | [1925](bug-1925-a-closed-reach-takes-no-leavers-record.md) | The witnesses of a closed reach take no record from a leaver | See the entry |
 | [1941](bug-1941-an-outage-parks-reaches.md) | After a day's outage, witnesses with room parked reaches (partly mended) | See the entry |
 | [1974](bug-1974-a-parked-stations-crest-waited.md) | A parked station's crest waited five minutes | See the entry |
 | [2067](bug-2067-a-relay-asks-its-peer-only-once.md) | A relay does not get reports that its peer regains | See the entry |
-| [2084](bug-2084-the-python-client-does-not-wait-for-the-cache.md) | The Python client's seventh download in a row fails at the shipped cache (open) | See the entry |
-| [2095](bug-2095-verify-refuses-a-dams-messages-of-quality-6.md) | `verify` refuses a dam's own MQTT messages once one has quality 6 (open) | See the entry |
+| [2084](bug-2084-the-python-client-does-not-wait-for-the-cache.md) | The Python client's seventh download in a row fails at the shipped cache | See the entry |
+| [2095](bug-2095-verify-refuses-a-dams-messages-of-quality-6.md) | `verify` refuses a dam's own MQTT messages once one has quality 6 | See the entry |
 | [2181](bug-2181-a-leaver-gives-its-record-up-after-a-day.md) | A station that has left gives its record up after a day | See the entry |
 | [2182](bug-2182-an-order-holds-a-python-stream.md) | An order holds a Python stream until the next page | See the entry |
 | [2220](bug-2220-verify-refuses-the-list-of-latest-readings.md) | `verify` refuses the answer of `/v1/latest` | See the entry |
 | [2221](bug-2221-audit-refuses-a-byte-order-mark.md) | `audit` refuses a file with a byte order mark | See the entry |
 | [2349](bug-2349-a-relay-never-gets-what-its-paused-peer-regains.md) | A relay does not get the reports that its peer regains without a restart | See the entry |
+| [2560](bug-2560-offline-orders-drop-a-closed-reach.md) | Bugs 2560 to 2562: other ways past the check of a closed reach's witnesses | See the entry |
+| [2627](bug-2627-a-long-line-takes-gigabytes.md) | A file of a few long lines makes `audit` take gigabytes | See the entry |
+| [2628](bug-2628-an-export-chokes-its-own-link.md) | An export chokes its own narrow link | See the entry |
+| [2630](bug-2630-joined-exports-are-called-forged.md) | `audit` calls two true exports that are joined forged | See the entry |
+| [2762](bug-2762-a-stale-relay-frees-a-closed-reachs-witness.md) | A relay that lacks a closed reach's end frees its last witness | See the entry |
+| [2781](bug-2781-exports-cannot-be-joined-across-the-first-datum.md) | Exports cannot be joined across a reach's first datum | See the entry |

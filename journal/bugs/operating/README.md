@@ -102,4 +102,8 @@
 | [2152](bug-2152-a-dark-reach-held-up-a-change-of-format.md) | One dark reach held up a change of wire format | See the entry |
 | [2380](bug-2380-the-day-of-proving-a-release.md) | Bugs 2380 to 2382: a station miscounted who had proved a release | See the entry |
 | [2643](bug-2643-three-needless-refusals.md) | Bugs 2643 to 2645: three refusals that stop a runbook | Open |
-| [2604](bug-2604-fleet-shows-no-share-for-a-minute.md) | `fleet` shows `no-share` for a minute after the share has come (open) | See the entry |
+| [2604](bug-2604-fleet-shows-no-share-for-a-minute.md) | `fleet` shows `no-share` for a minute after the share has come | See the entry |
+| [2566](bug-2566-a-step-of-the-clock-proves-a-release.md) | A step of the clock shortened the day of proving a release | See the entry |
+| [2700](bug-2700-an-update-goes-back-over-a-change-of-format.md) | An update went back over a change of wire format | See the entry |
+| [2701](bug-2701-a-failed-look-skips-the-margin.md) | A failed look at the reach skipped the updater's margin | See the entry |
+| [2765](bug-2765-closed-reaches-delay-a-recovery.md) | Each closed reach delays a recovery by seconds for each lost witness | See the entry |

@@ -38,6 +38,9 @@
 | [1045](bug-1045-closed-reach-blocks-recover.md) | A closed reach blocked `basin recover` for the open ones | See the entry |
 | [1263](bug-1263-unfounded-reach-blocks-a-recovery.md) | A reach that awaits its founding blocks the recovery of all others | See the entry |
 | [1828](bug-1828-a-station-vouched-for-a-damaged-reading.md) | A station said that it remembered an epoch whose reading was damaged | See the entry |
-| [1832](bug-1832-an-old-disk-drops-the-record.md) | A station that is put back drops the rest of its record (open) | See the entry |
-| [2600](bug-2600-witnesses-confirm-a-record-that-they-drop.md) | Witnesses confirm a record that they drop (open) | See the entry |
+| [1832](bug-1832-an-old-disk-drops-the-record.md) | A station that is put back drops the rest of its record (partly open) | See the entry |
+| [2600](bug-2600-witnesses-confirm-a-record-that-they-drop.md) | Witnesses confirm a record that they drop | See the entry |
 | [2602](bug-2602-old-spans-fill-a-stations-mark.md) | After eight outages, a station that is put back drops its record again (open) | See the entry |
+| [2720](bug-2720-liars-renew-a-removals-wait.md) | Liars can renew a removal's wait for copying for ever (open) | See the entry |
+| [2763](bug-2763-a-record-between-two-stretches-is-dropped.md) | Witnesses confirm and drop a record that lies between two stretches | See the entry |
+| [2764](bug-2764-long-outages-and-a-flapping-link-fill-the-mark.md) | Four long outages and a flapping link still push a record out of the mark (open) | See the entry |

@@ -60,10 +60,10 @@
 | [2122](bug-2122-a-removal-went-ahead-of-the-copying.md) | A removal went ahead of the copying of spare reports | See the entry |
 | [2183](bug-2183-an-audit-passes-a-false-datum.md) | `audit` passes a file with a false datum | See the entry |
 | [2240](bug-2240-a-closed-reach-goes-with-its-witnesses.md) | A closed reach goes with its witnesses, if no relay has it | See the entry |
-| [2260](bug-2260-a-stream-from-a-leaver-names-the-old-datum.md) | A Python stream from a leaver gives new levels under the old datum's name (open) | See the entry |
-| [2261](bug-2261-an-audit-calls-a-leavers-true-datums-false.md) | `audit` calls the true datums of a leaver's export false (open) | See the entry |
-| [2263](bug-2263-one-honest-witness-is-no-longer-enough.md) | One honest witness is not always enough for a relay (open) | See the entry |
-| [2264](bug-2264-the-python-client-asks-a-moved-name-at-its-old-address.md) | The Python client asks a source that has moved at its old address (open) | See the entry |
+| [2260](bug-2260-a-stream-from-a-leaver-names-the-old-datum.md) | A Python stream from a leaver gives new levels under the old datum's name | See the entry |
+| [2261](bug-2261-an-audit-calls-a-leavers-true-datums-false.md) | `audit` calls the true datums of a leaver's export false | See the entry |
+| [2263](bug-2263-one-honest-witness-is-no-longer-enough.md) | One honest witness is not always enough for a relay (partly open) | See the entry |
+| [2264](bug-2264-the-python-client-asks-a-moved-name-at-its-old-address.md) | The Python client asks a source that has moved at its old address | See the entry |
 | [2265](bug-2265-a-python-reach-withholds-what-a-new-one-gives.md) | A Python `Reach` withholds saved readings that a new one gives (open) | See the entry |
 | [2282](bug-2282-a-healthy-witness-has-not-caught-up.md) | A restarted witness passes `/healthz`, and says that it has not caught up | See the entry |
 | [2301](bug-2301-a-short-export-has-too-long-a-line.md) | A short export before many rosters failed its audit | See the entry |
@@ -73,4 +73,14 @@
 | [2411](bug-2411-a-parked-reach-proves-no-scale.md) | In a parked reach, a reading that is held back stays `unknown` until the next turn | See the entry |
 | [2412](bug-2412-a-witness-withholds-a-reading-that-its-reports-prove.md) | A witness withholds a reading that its own reports prove | See the entry |
 | [2413](bug-2413-a-served-reading-is-in-doubt-again.md) | A station serves a reading, crashes, and calls it `unknown` | See the entry |
-| [2603](bug-2603-a-paused-station-names-the-old-scale.md) | A paused station gives a new reading with the old scale (open) | See the entry |
+| [2603](bug-2603-a-paused-station-names-the-old-scale.md) | A paused station gives a new reading with the old scale | See the entry |
+| [2481](bug-2481-a-malformed-request-got-503.md) | A malformed request got 503 from a server that lacked its rosters | See the entry |
+| [2620](bug-2620-a-withheld-roster-renames-readings.md) | A source that withholds a roster renames readings in the Python client | See the entry |
+| [2621](bug-2621-a-history-takes-an-unproved-datum.md) | The Python client's `history` takes an unproved datum, though it holds the proof | See the entry |
+| [2625](bug-2625-the-caches-latest-goes-back-within-an-epoch.md) | The cache's `latest` goes back when a relay wakes within an epoch | See the entry |
+| [2626](bug-2626-a-leaver-lacks-the-voucher-of-a-closing.md) | A leaver never fetches the voucher of a closing | See the entry |
+| [2629](bug-2629-a-relay-without-stages-holds-a-stream-after-a-recovery.md) | After a recovery, a relay that lacks flood stages holds up a Python stream | See the entry |
+| [2632](bug-2632-an-old-voucher-outvotes-an-honest-relay.md) | In the Python client's `history`, an old voucher outvotes an honest relay | See the entry |
+| [2780](bug-2780-an-old-history-fails-at-a-relay-that-refuses-latest.md) | An old span's `history` fails at a relay that refuses `latest` | See the entry |
+| [2782](bug-2782-a-station-gives-a-python-client-no-reading-of-an-idle-reach.md) | A station gives a new Python `Reach` no reading of a parked or dark reach | See the entry |
+| [2805](bug-2805-a-short-pause-sends-the-cache-to-a-hung-relay.md) | A short pause of one relay sends the cache to the other, which hangs | See the entry |

@@ -23,3 +23,4 @@
 | [2032](bug-2032-a-dams-age-was-a-second-too-high.md) | A dam's age was a second too high in a test | See the entry |
 | [2450](bug-2450-a-test-took-another-witness-for-the-asker.md) | A test took another witness for the asker | See the entry |
 | [2480](bug-2480-the-outnumbered-scene-fails-by-chance.md) | The scenario `four-witnesses-outnumbered` fails by chance | See the entry |
+| [2500](bug-2500-a-dead-leaders-round-fails-hoard-then-crash.md) | A dead leader's round can fail the scenario `hoard-then-crash` | See the entry |
