@@ -19,8 +19,7 @@ class RefusedError(Exception):
     """True readings from honest sources are refused."""
 
 
-@pytest.mark.xfail(strict=True, raises=RefusedError, reason="only `latest` finds later reports")
-def test_known_issue_a_restarted_relay_proves_an_old_span_without_witnesses(tmp_path: Path) -> None:
+def test_a_restarted_relay_proves_an_old_span_without_witnesses(tmp_path: Path) -> None:
     clock = Clock(tmp_path)
     with steady(tmp_path) as basin:
 
@@ -60,10 +59,7 @@ def test_known_issue_a_restarted_relay_proves_an_old_span_without_witnesses(tmp_
         assert datums() == ["OLD"]
         restart("relay1")
         wait_for("the relay", lambda: get_json(basin.url("/v1/reaches/r01/status")))
-        try:
-            assert datums() == ["OLD"]
-        except basin_client.Incomplete as error:
-            raise RefusedError from error
+        assert datums() == ["OLD"]
 
 
 @pytest.mark.xfail(strict=True, raises=RefusedError, reason="the first export has no proof")

@@ -115,6 +115,32 @@ def test_an_old_voucher_does_not_outvote_an_honest_source(connect: Connect) -> N
     assert list(error.value.frame.epoch) == [2, 3] and "datum" not in error.value.frame
 
 
+def test_a_status_leads_to_later_reports_and_proves_nothing_itself(
+    connect: Connect,  # noqa: F811
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    def catching_up(is_stale: bool) -> Answer:
+        """Only epoch 9 still has reports, and its status calls that reading OLD."""
+        rest = source(("present",), "OLD", is_stale)
+        later = saying(
+            status=[{"latest": reading(9, 1) | {"datum": "OLD"}}],
+            reports=[[{"epoch": 9, "reports": witnesses.reports(9, 1, 3)}]],
+        )
+
+        def answer(leaf: str) -> Iterator[bytes]:
+            if leaf == "latest":
+                return iter([b"HTTP/1.0 503 Service Unavailable\r\n\r\n"])
+            return (later if leaf in ("status", "reports") else rest)(leaf)
+
+        return answer
+
+    monkeypatch.setattr(basin_client.proved_datums, "VOUCHER_WAIT_S", 6)
+    assert given(connect(catching_up(False)), "history") == TRUTH
+    monkeypatch.setattr(basin_client.proved_datums, "VOUCHER_WAIT_S", 1)
+    assert given(connect(catching_up(False)), "latest") == {}
+    assert given(connect(catching_up(True)), "history") == {}
+
+
 def test_a_closed_reach_needs_neither_witnesses_nor_reports(connect: Connect) -> None:  # noqa: F811
     closing = witnesses.voucher(SECRET, PERIOD_MS, 3, WITNESSES, f"{NEW}closed_from 4\n")
     rest, vouching = source(("present", "reports")), saying(voucher=[closing])

@@ -192,12 +192,15 @@ class Reach:
         epochs = frame.epoch.tolist()
         try:
             # The span's own reports may have expired, and a later reading's prove as much.
-            datums = self._datums.of(epochs, self._latest_of_each) if epochs else []
+            datums = self._datums.of(epochs, self._note_later_readings) if epochs else []
         except Unavailable as fault:
             error = Incomplete(f"the datums of the span are not proved: {fault}")
             error.frame = frame.drop(columns="datum")
             raise error from fault
         return on_one_datum(frame, datums)
+
+    def _note_later_readings(self) -> None:
+        self._sources.ask(lambda source, deadline: self._take(source.newest_held(deadline)))
 
     def _vouchers(self) -> list[Voucher]:
         return self._sources.ask(

@@ -161,6 +161,13 @@ class Source:
     def latest(self, deadline: Deadline) -> Outcome:
         return self.json("latest", deadline)
 
+    def newest_held(self, deadline: Deadline) -> Outcome:
+        """A server that is catching up refuses `latest`, but its status has a reading."""
+        try:
+            return self.latest(deadline)
+        except Refused:
+            return self.json("status", deadline)["latest"]
+
     def events(self) -> Iterator[Outcome]:
         lines = self._lines("stream", Deadline(float("inf")))
         return (json.loads(it.removeprefix("data:")) for it in lines if it.startswith("data:"))

@@ -11,6 +11,6 @@ Before the restart the same call succeeds. The clients of b8391fd2 and of 0.3.0 
 
 **Cause.** Without the witnesses' word, `ProvedDatums` needs the reports of the span's last epoch or a later one. It learns of a later epoch only from `latest`, which a relay refuses until it has caught up. The relay does hold the last reading's reports, since their age counts from that reading.
 
-**Fix.** None yet. To try: if no source gives `latest`, take the newest reading from `status`, or from the history after the span. It need not be the very newest, since any later epoch's reports prove the span.
+**Fix.** When `history` looks for a later epoch, a source that refuses `latest` is asked for the reading in its `status`. That reading's signature is checked, and it only says which epoch's reports to ask for, so the proof is as before. It need not be the very newest, since any later epoch's reports prove the span. `Reach.latest` does not use it.
 
-**Test.** `test_known_issue_a_restarted_relay_proves_an_old_span_without_witnesses`, expected to fail.
+**Test.** `test_a_restarted_relay_proves_an_old_span_without_witnesses`, and `test_a_status_leads_to_later_reports_and_proves_nothing_itself`.
