@@ -8,8 +8,6 @@ import threading
 import time
 from pathlib import Path
 
-import pytest
-
 from support.basin import small_basin
 from support.dam import GOOD, run_dam
 
@@ -28,6 +26,7 @@ class Router(socketserver.ThreadingTCPServer):
         self.address = f"127.0.0.1:{self.server_address[1]}"
         self.target_port = int(target.rpartition(":")[2])
         self.forgot_s = 0.0
+        self.carried = b""
         threading.Thread(target=self.serve_forever, args=[0.05], daemon=True).start()
 
     def __exit__(self, *_: object) -> None:
@@ -43,10 +42,11 @@ class Connection(socketserver.BaseRequestHandler):
             while chunk := (origin := select.select(peers, [], [])[0][0]).recv(65536):
                 if opened_s > self.server.forgot_s:
                     peers[origin].sendall(chunk)
+                    if origin is self.request:
+                        self.server.carried += chunk
 
 
-@pytest.mark.xfail(strict=True, raises=LostLevel, reason="a new stream takes an idle connection")
-def test_known_issue_a_dam_keeps_its_level_when_a_router_forgets(tmp_path: Path) -> None:
+def test_a_dam_keeps_its_level_when_a_router_forgets(tmp_path: Path) -> None:
     with small_basin(tmp_path, witnesses=5, period_ms=int(PERIOD_S * 1000)) as basin:
         basin.up()
         with (
@@ -61,3 +61,18 @@ def test_known_issue_a_dam_keeps_its_level_when_a_router_forgets(tmp_path: Path)
                 if (block := dam.block()).quality != GOOD:
                     raise LostLevel(block)
                 time.sleep(0.1)
+
+
+def test_a_dam_does_not_wait_out_requests_that_are_lost(tmp_path: Path) -> None:
+    with small_basin(tmp_path, witnesses=5, period_ms=int(PERIOD_S * 1000)) as basin:
+        basin.up()
+        with Router(basin.cluster.processes["relay1"].http) as router:
+            key = basin.key_pem()
+            router.forgot_s = time.monotonic() + 1
+            # The lost requests time out after 10 s.
+            give_up_s = time.monotonic() + 9.5
+            with run_dam(tmp_path / "dam", key, None, [router.address]) as dam:
+                while not all(it in router.carried for it in (b"/stream", b"/present")):
+                    assert time.monotonic() < give_up_s, router.carried
+                    time.sleep(0.1)
+                dam.wait_until(quality=GOOD)

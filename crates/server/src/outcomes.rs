@@ -105,13 +105,12 @@ pub async fn latest(
     tokio::time::timeout(FETCH_WAIT, settled).await.ok();
     // The cache drops its copy of a reading at the last whole second before that epoch's deadline.
     let present_ms = archive.present_ms();
-    let after_running = archive.epoch_at(present_ms) + 1;
-    // During a pause, the cache may have had the running epoch from the other relay. This answer would replace it.
-    let end = if api.pauses.has_just_woken() {
-        after_running
-    } else {
-        archive.epoch_at(present_ms / 1000 * 1000 + 999).min(after_running)
-    };
+    let mut end =
+        archive.epoch_at(present_ms / 1000 * 1000 + 999).min(archive.epoch_at(present_ms) + 1);
+    // During a pause, the cache may have had the epoch that was then running from the other relay. This answer would replace it.
+    if let Some(ago) = api.pauses.just_woken() {
+        end = end.max(archive.epoch_at(present_ms.saturating_sub(ago.as_millis() as u64)) + 1);
+    }
     let may_trail = may_trail(&headers, &archive, end);
     let latest = archive
         .latest()

@@ -43,10 +43,14 @@ impl Pauses {
         looks.next_at = Some(now + LOOK_EVERY);
     }
 
+    /// How long ago a pause ended, if its news may still be unread.
     /// A request that has waited out the pause may be answered before the next look, or after it.
-    pub fn has_just_woken(&self) -> bool {
+    pub fn just_woken(&self) -> Option<Duration> {
         let looks = lock(&self.0);
-        looks.is_overdue() || looks.woke_at.is_some_and(|it| it.elapsed() < CATCHING_UP)
+        if looks.is_overdue() {
+            return Some(Duration::ZERO);
+        }
+        looks.woke_at.map(|it| it.elapsed()).filter(|it| *it < CATCHING_UP)
     }
 }
 
@@ -61,12 +65,12 @@ mod tests {
         let pauses = Pauses::default();
         let run_for = async |time| timeout(time, pauses.watch()).await.unwrap_err();
         run_for(CATCHING_UP).await;
-        assert!(!pauses.has_just_woken());
+        assert_eq!(pauses.just_woken(), None);
         sleep(2 * PAUSED_AFTER).await;
-        assert!(pauses.has_just_woken());
+        assert_eq!(pauses.just_woken(), Some(Duration::ZERO));
         run_for(CATCHING_UP / 2).await;
-        assert!(pauses.has_just_woken());
+        assert_eq!(pauses.just_woken(), Some(CATCHING_UP / 2));
         run_for(CATCHING_UP).await;
-        assert!(!pauses.has_just_woken());
+        assert_eq!(pauses.just_woken(), None);
     }
 }
