@@ -7,6 +7,7 @@ That happened 1 or 3 s after the dam's question of the minute. All four dams sho
 
 **Cause.** `second_stream` in `source.rs` had a new client, and so a new connection. It now shares the client in which `voucher` and `present` leave two idle connections for 10 s. It takes one, which is as dead as the first stream. When that stream is given up, `listen` may take the other, and waits 10 s for it.
 
-**To try.** Open every stream on a new connection.
+**Fix.** Streams have a client of their own, in which other requests leave no idle connection. A new client for each stream would read the system's certificates each time.
+In two runs of the scene, none of ten dams skipped an epoch.
 
-**Test.** `test_known_issue_a_dam_keeps_its_level_when_a_router_forgets`, which passes with the earlier dam.
+**Test.** `test_a_dam_keeps_its_level_when_a_router_forgets`.

@@ -7,6 +7,7 @@ Behind a proxy that ends each stream after 0.1 s and delays `latest` by 0.3 s, t
 
 **Cause.** `listen` reads the stream while it fetches `latest`. A new stream carries the running epoch's reports, but not a reading that is already signed, and `latest` needs a connection of its own. `try_join!` also drops that request when the stream ends.
 
-**To try.** Let `latest` finish when the stream ends. Ask for it while the stream opens as well, or open the stream after the epoch that the dam holds.
+**Fix.** The stream is read only once `latest` has come, as before, or after 2.5 s. A slower answer is awaited beside the stream.
+No dam showed 6 after any of 20 cuts, nor behind that proxy in two runs. One still may if `latest` takes longer than 2.5 s.
 
-**Test.** None yet.
+**Test.** None in the repository. The finder's two scenes were run by hand.

@@ -14,6 +14,8 @@ The log says only "deadline has elapsed".
 
 **Cause.** hyper's connector divides the connect timeout, 2 s, among a name's addresses. Each share is shorter than one round trip.
 
+**Open.** No fix has been tried. A longer timeout would slow the step past a dead address on every link, and tries that overlap need another connector.
+
 **To try.** Give each address the whole 2 s, or let the tries overlap.
 
 **Test.** None yet. It takes a link that delays TCP's own handshake.

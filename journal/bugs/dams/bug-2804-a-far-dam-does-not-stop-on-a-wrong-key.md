@@ -6,6 +6,8 @@
 
 **Cause.** The proof takes four round trips. `survey` waits 2 s, and `start_sources` discards a finding that comes later.
 
+**Open.** No fix has been tried. The dam shows no level, and its log names the key.
+
 **To try.** Stop on a late `Finding::KeyOf` too.
 
 **Test.** None yet.

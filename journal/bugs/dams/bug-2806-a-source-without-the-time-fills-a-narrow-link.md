@@ -6,6 +6,8 @@
 
 **Cause.** `keep_asking` tries again 0.5 s after any failure, and each try fetches the whole voucher.
 
+**Open.** No fix has been tried.
+
 **To try.** Pause longer after each failure while the dam has the time and no doubt, or repeat only the request that failed.
 
 **Test.** None yet.

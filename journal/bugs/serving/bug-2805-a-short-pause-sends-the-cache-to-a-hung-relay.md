@@ -6,6 +6,8 @@
 
 **Cause.** For a second after a pause, a relay refuses the cache's first try unless it holds the running epoch. It does so even if the pause ended before that epoch began, when the cache cannot have had its reading.
 
-**To try.** Demand only the epochs that had begun when the relay woke.
+**Fix.** A relay demands only the epochs that had begun when it woke. With pauses that end 0.05 or 0.2 s before the tick, no request took over 0.9 s in three runs. Without the fix, three took 3 s in one run.
 
-**Test.** None yet.
+**Left.** A pause that ends just after the tick still costs such a wait: four of about 1,350 requests took 3.1 s, with the fix and without. The relay cannot know that the cache has not had that epoch from the other, and `latest` must not go back.
+
+**Test.** `a_pause_shows_from_its_end_until_the_news_has_been_read` checks the time of waking. The finder's scene was run by hand.
