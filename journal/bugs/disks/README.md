@@ -64,6 +64,6 @@
 | [1851](bug-1851-an-upgraded-station-takes-lost-rosters-for-none.md) | An upgraded station took lost rosters for none | See the entry |
 | [1971](bug-1971-a-second-stall-left-a-witness-parked.md) | A second stall of the disk left a witness parked for good | See the entry |
 | [2061](bug-2061-stopped-witnesses-lose-a-readings-reports.md) | Witnesses that stop together lose the reports of signed readings | See the entry |
-| [2041](bug-2041-sound-witnesses-stay-parked-after-a-stall.md) | Witnesses with a harmless slow disk park for others' stalls, and stay parked | Open |
+| [2041](bug-2041-sound-witnesses-stay-parked-after-a-stall.md) | Witnesses with a harmless slow disk park for others' stalls, and stay parked | See the entry |
 | [2161](bug-2161-a-hung-read-silenced-a-station.md) | A read that hung silenced a station, or a relay | See the entry |
 | [2041](bug-2041-a-slow-disk-was-blamed-for-others-stalls.md) | Witnesses with a harmless slow disk parked for others' stalls, and stayed parked | See the entry |

@@ -57,4 +57,4 @@
 | [2121](bug-2121-an-old-reachs-emptied-founder.md) | An emptied founder of an old reach got no share | See the entry |
 | [2300](bug-2300-an-order-waives-the-founders-proof.md) | An order for wire version 12 waived the founders' proof | See the entry |
 | [2320](bug-2320-one-seed-judged-pleading-liars.md) | One seed judged the cost of pleading liars | See the entry |
-| [2640](bug-2640-an-erasure-during-a-trial-leaves-the-share.md) | A station confirms an erasure during a trial on a copy, and keeps its share | Open |
+| [2640](bug-2640-an-erasure-during-a-trial-leaves-the-share.md) | A station confirms an erasure during a trial on a copy, and keeps its share | See the entry |

@@ -30,7 +30,7 @@
 | [1951](bug-1951-no-knocks-after-a-late-epoch.md) | Stations stop knocking after one late epoch, which makes the next one late | See the entry |
 | [2000](bug-2000-a-closed-reach-stays-parked.md) | A reach that closed while it was parked never woke | See the entry |
 | [2031](bug-2031-a-witness-stays-parked-after-a-founding.md) | A witness stays parked for minutes after a spell of loss | See the entry |
-| [2040](bug-2040-a-lossy-link-stays-parked.md) | A link that is lossy but not full keeps idle witnesses parked | Open |
+| [2040](bug-2040-a-lossy-link-stays-parked.md) | A link that is lossy but not full keeps idle witnesses parked | See the entry |
 | [2162](bug-2162-a-station-stayed-on-a-slow-link.md) | A station stayed on a first link that was too slow for its epochs | See the entry |
 | [2040](bug-2040-a-lossy-link-parked-for-good.md) | A link that was lossy but not full made idle witnesses park for good | See the entry |
 | [2363](bug-2363-a-restarted-witness-parks-for-a-lossy-link.md) | A witness that restarts on a lossy link parks nearly every reach | See the entry |

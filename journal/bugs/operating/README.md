@@ -81,11 +81,11 @@
 | [1972](bug-1972-stuck-reaches-turns-took-seats.md) | The turns of stuck reaches took seats from reaches that sign | See the entry |
 | [1973](bug-1973-reaches-without-a-thread-were-not-parked.md) | Reaches without a thread were not parked | See the entry |
 | [1984](bug-1984-a-restores-doubt-outlasts-the-catching-up.md) | A restore that fails before its first reading leaves its doubt on a sound witness | See the entry |
-| [2100](bug-2100-no-update-after-a-missed-change-of-format.md) | A station that has missed a change of wire format never updates itself | Open |
-| [2101](bug-2101-a-restored-desk-passes-a-backup-without-a-closed-reach.md) | A restored desk passes a backup that lacks a closed reach | Open |
-| [2102](bug-2102-no-new-enrolment-beside-a-closed-reach.md) | A leaked enrolment file cannot be replaced beside a closed reach | Open |
-| [2103](bug-2103-a-cut-restore-hides-a-closed-reach.md) | After a restore that is cut short, a witness hides a closed reach until its next start | Open |
-| [2104](bug-2104-check-passes-a-file-that-the-service-cannot-read.md) | `basin check` passes a file that the service cannot read | Open |
+| [2100](bug-2100-no-update-after-a-missed-change-of-format.md) | A station that has missed a change of wire format never updates itself | See the entry |
+| [2101](bug-2101-a-restored-desk-passes-a-backup-without-a-closed-reach.md) | A restored desk passes a backup that lacks a closed reach | See the entry |
+| [2102](bug-2102-no-new-enrolment-beside-a-closed-reach.md) | A leaked enrolment file cannot be replaced beside a closed reach | See the entry |
+| [2103](bug-2103-a-cut-restore-hides-a-closed-reach.md) | After a restore that is cut short, a witness hides a closed reach until its next start | See the entry |
+| [2104](bug-2104-check-passes-a-file-that-the-service-cannot-read.md) | `basin check` passes a file that the service cannot read | See the entry |
 | [2141](bug-2141-false-claims-hold-up-restarts.md) | A stranger or one witness could hold up every restart | See the entry |
 | [2142](bug-2142-one-release-stops-a-reach.md) | One release could stop a reach | See the entry |
 | [2143](bug-2143-a-trial-converts-the-data.md) | A trial converted the station's data | See the entry |
@@ -101,7 +101,7 @@
 | [2151](bug-2151-a-trial-on-a-copy-lost-its-record.md) | A trial on a copy lost the record of an outage | See the entry |
 | [2152](bug-2152-a-dark-reach-held-up-a-change-of-format.md) | One dark reach held up a change of wire format | See the entry |
 | [2380](bug-2380-the-day-of-proving-a-release.md) | Bugs 2380 to 2382: a station miscounted who had proved a release | See the entry |
-| [2643](bug-2643-three-needless-refusals.md) | Bugs 2643 to 2645: three refusals that stop a runbook | Open |
+| [2643](bug-2643-three-needless-refusals.md) | Bugs 2643 to 2645: three refusals that stop a runbook | See the entry |
 | [2604](bug-2604-fleet-shows-no-share-for-a-minute.md) | `fleet` shows `no-share` for a minute after the share has come | See the entry |
 | [2566](bug-2566-a-step-of-the-clock-proves-a-release.md) | A step of the clock shortened the day of proving a release | See the entry |
 | [2700](bug-2700-an-update-goes-back-over-a-change-of-format.md) | An update went back over a change of wire format | See the entry |

@@ -75,7 +75,7 @@
 | [2062](bug-2062-a-closed-reachs-station-in-without.md) | After a closing, the same `--without` stops every change of witnesses | See the entry |
 | [2123](bug-2123-a-datum-beside-a-rebuild-or-a-closing.md) | A datum beside a rebuild or a closing darkened a reach that signed | See the entry |
 | [2262](bug-2262-a-datum-beside-a-running-heir-darkens-a-reach.md) | A datum beside a running heir still darkens a reach that signs | See the entry |
-| [2641](bug-2641-a-closed-reach-that-is-set-aside-leaves-with-its-witness.md) | A witness that has set a closed reach aside is removed with its only history | Open |
+| [2641](bug-2641-a-closed-reach-that-is-set-aside-leaves-with-its-witness.md) | A witness that has set a closed reach aside is removed with its only history | See the entry |
 | [2642](bug-2642-two-restarts-stop-a-dark-reachs-orders.md) | After two witnesses have restarted, a dark reach takes no order | Open |
 | [2482](bug-2482-a-late-resize-stops-the-reach.md) | A resize that is settled late stops the reach | See the entry |
 | [2580](bug-2580-a-datum-counts-on-an-heir-that-must-wait.md) | A datum counts on an heir whose rebuild must wait | See the entry |

@@ -54,7 +54,7 @@ The new scene passed 28 runs of 28, three to five at once on six cores, and two 
 
 ## The second replacement, in which the cut decides
 
-A second reader found the first neither as strict as it claimed nor free of chance. Every point was true:
+An independent reading found the first neither as strict as it claimed nor free of chance. Every point was true:
 
 | Fault | Now |
 |---|---|
@@ -75,3 +75,6 @@ The wait is judged by when a client first had the reading. That never blames a w
 
 **Tests.** `test_outnumbered.py` keeps its nine views and adds three. Its cases on samples gave way to cases on each side of the last call and of the overtime.
 The scene passed 15 runs of 15, five at once on four busy cores. Each had a level 486 to 500 mm out of range, and the longest split took six epochs. The dealt strategies passed five runs of five, and `ordeal-mixed` its one, with two levels out of range.
+
+**An independent reading of this replacement** found the judge stricter than the original's, and the scene narrower in four ways. The liars rest through the heal, the lying witness no longer straddles the cut, the split may last 39 epochs, and CI has one strategy.
+That has not been won back. `split-8-8` still has a lying witness on both sides and liars that go on through the heal, but lies do not outnumber there.
