@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use basin_api::client::{Answer, Client, ClientError};
-use basin_api::wire::{EDITION_HEADER, ReceiptJson};
+use basin_api::wire::{EDITION_HEADER, OutcomeJson, ReceiptJson};
 use basin_protocol::orders::Step;
 use basin_protocol::roster::KnownRoster;
 use basin_reading::warning::Code;
@@ -169,11 +169,13 @@ impl Closed<'_> {
         join_all(servers.into_iter().map(serves)).await.contains(&true)
     }
 
-    /// A reach that has closed before its first epoch has none, and that is no 503.
+    /// A reach that has closed before its first epoch has none, and that is no 503. An undecided
+    /// epoch is a 503 at every server.
     async fn has_the_last_epoch(&self, server: &str) -> bool {
         let last = self.roster.annex.closed_from.unwrap_or(0).saturating_sub(1);
         let answer = self.client.get(server, &self.path(&format!("epochs/{last}"))).await;
-        answer.is_ok_and(|it| it.status != 503)
+        let is_undecided = |it: &Answer| it.json::<OutcomeJson>().is_ok_and(|it| it.undecided);
+        answer.is_ok_and(|it| it.status != 503 || is_undecided(&it))
     }
 
     /// Whether a relay says in time that it has copied this witness's reports up to the closing.
