@@ -80,3 +80,5 @@
 | [2740](bug-2740-words-beside-a-second-level-void-the-file.md) | Words beside a second column of levels void the rest of a logger's file | See the entry |
 | [2744](bug-2744-a-dated-header-that-names-the-level-passes.md) | A dated header that moves `level_mm` passes for a bad row | See the entry |
 | [2746](bug-2746-a-cut-first-row-counts-when-it-is-read-again.md) | A cut first row counts when its file is read again | See the entry |
+| [2820](bug-2820-a-bad-row-in-a-radars-flood-voids-the-file.md) | A bad row in a radar's flash flood voids the rest of the file | See the entry |
+| [2821](bug-2821-one-glitch-holds-for-the-whole-of-max-age.md) | One glitch holds for the whole of `max_age_s` | See the entry |

@@ -12,3 +12,5 @@ It takes a fivefold change across the bad rows, to within 100 mm of the old dist
 **Fix to try.** Take a dated line for a header only if its words differ from each other. `ERR,ERR` names no two columns.
 
 **Test.** None. It showed in two runs of two with `basin gauge`.
+
+**Open.** The fix of 2465 stays, since that bug gave a wrong level and this one gives none.

@@ -13,3 +13,5 @@ The fix admits this cost for a fivefold fall. A glitch makes such a fall on a ca
 **Fix to try.** Remember the width of the earlier level's row, and call a first row short only if it is narrower than that too.
 
 **Test.** None. It showed in three runs of three with `basin gauge`.
+
+**Open.** The fix of 2540 stays, since a cut first row takes only a power cut, and this takes a glitch at a logger with two rare habits.

@@ -87,3 +87,4 @@
 | [2630](bug-2630-joined-exports-are-called-forged.md) | `audit` calls two true exports that are joined forged | See the entry |
 | [2762](bug-2762-a-stale-relay-frees-a-closed-reachs-witness.md) | A relay that lacks a closed reach's end frees its last witness | See the entry |
 | [2781](bug-2781-exports-cannot-be-joined-across-the-first-datum.md) | Exports cannot be joined across a reach's first datum | See the entry |
+| [2822](bug-2822-an-undecided-last-epoch-keeps-a-dead-witness.md) | A closed reach's undecided last epoch keeps a dead witness | See the entry |

@@ -9,6 +9,6 @@ The swap was refused in three runs of three, and passed in two of two with earli
 
 **Cause.** `has_the_last_epoch` in `crates/basin/src/authority/closed_reaches.rs` takes every 503 for a server that lacks the epoch. Every server answers 503 for an undecided one.
 
-**Fix to try.** Accept an answer that has `"undecided": true`.
+**Fix.** It accepts an answer that has `"undecided": true`.
 
-**Test.** None. The scene was run on real processes.
+**Test.** `only_an_outcome_that_another_server_may_have_is_a_gap`. The scene rests on a race, so it is not in CI. It passed on real processes, in one run.

@@ -169,13 +169,10 @@ impl Closed<'_> {
         join_all(servers.into_iter().map(serves)).await.contains(&true)
     }
 
-    /// A reach that has closed before its first epoch has none, and that is no 503. An undecided
-    /// epoch is a 503 at every server.
     async fn has_the_last_epoch(&self, server: &str) -> bool {
         let last = self.roster.annex.closed_from.unwrap_or(0).saturating_sub(1);
         let answer = self.client.get(server, &self.path(&format!("epochs/{last}"))).await;
-        let is_undecided = |it: &Answer| it.json::<OutcomeJson>().is_ok_and(|it| it.undecided);
-        answer.is_ok_and(|it| it.status != 503 || is_undecided(&it))
+        answer.is_ok_and(|it| !is_a_gap(&it))
     }
 
     /// Whether a relay says in time that it has copied this witness's reports up to the closing.
@@ -192,6 +189,30 @@ impl Closed<'_> {
                 _ if Instant::now() > deadline => return false,
                 _ => sleep(ASK_EVERY).await,
             }
+        }
+    }
+}
+
+/// An undecided epoch is a 503 at every server. One before the reach's first is a 404.
+fn is_a_gap(answer: &Answer) -> bool {
+    answer.status == 503 && !answer.json::<OutcomeJson>().is_ok_and(|it| it.undecided)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_outcome_that_another_server_may_have_is_a_gap() {
+        let unknown = r#""reach":"r02","epoch":7,"time_ms":35000,"status":"unknown""#;
+        for (status, fields, expected) in [
+            (503, unknown.to_owned(), true),
+            (503, r#""error":"this server has not caught up""#.to_owned(), true),
+            (503, format!(r#"{unknown},"undecided":true"#), false),
+            (404, r#""error":"the epoch is before first_epoch""#.to_owned(), false),
+        ] {
+            let (headers, body) = (Default::default(), format!("{{{fields}}}").into());
+            assert_eq!(is_a_gap(&Answer { status, headers, body }), expected, "{fields}");
         }
     }
 }
