@@ -66,6 +66,46 @@ Two second readers checked the altered tests, and the demands that had been lost
 - The test of a trial across a change of wire format needs the program of 0.3.0, so CI skips it.
 - Of parking's old demands, 80% of a full link and the bound after one long stall of the disk are back. A link's return takes 13 to 18 periods, where nine were demanded. The demands on CPU are not back.
 
+## The last fixes
+
+Three independent tests of `b8391fd2` found 24 bugs: the core with [a record](a-record-of-b8391fd2.md) (2600 to 2604), the clients (2620 to 2632) and the operator's tools (2640 to 2645). [The bugs' scripts](the-bugs-scripts-on-0-4-0.md) and new tests showed 2580 and 2581, and the drawn orders 2482.
+Five more tried the fixes and found 28, of which 18 had come with a fix.
+
+| Fixes tried | Bugs found |
+|---|---|
+| Edited stages and loggers | 2740 to 2748 |
+| Stations' records and closed reaches. It only read 2481, 2482, 2566, 2580 and 2603 | 2760 to 2765 |
+| The Python client and `audit` | 2780 to 2782 |
+| Dams on slow links | 2800 to 2806 |
+| The fixes of those bugs. It did not reach 2604, 2765 and 2805 | 2820 to 2822 |
+
+Two fixes were undone, since their bugs were worse: the rewritten rule for loggers' lines, and the dating of an edit by its file. Bugs 2760, 2761, 2782, 2820 and 2821, and parts of 2801 and 2805, came with fixes that stay.
+No independent test has run the fixes of 2581, 2640, 2643, 2700, 2701 and 2822, nor those that the table excepts.
+
+### Runs after the last fixes to the core
+
+All ran beside other tests.
+
+| What | Result |
+|---|---|
+| The record of `a-record-of-b8391fd2.md`, seeds 26100 to 26102: 842 faults and 66,565 requests | No second reading, lost reading, false `missed`, level out of range or changed key. The other breaches were only sampled. Relays lacked one epoch's reports after both had stopped and four witnesses were put back at once. One witness ended by SIGKILL, and the sender was not traced |
+| Drawn orders in the simulator | 2,600 seeds found bug 2482. With its fix, 4,375 other seeds passed. The aim was 10,000 |
+| The 108 quickest of the bugs' scripts | All right |
+| `limits/03` | Wrong, with witnesses that were 41% busy in calm, where it expects 20%. Its control and `b1f71a11` fail alike. It has not run on an idle machine |
+| 17 scenarios of the `long` campaign, seed 7501, with the three calibrated days among liars | All passed. The other 55 did not run to their end, or at all |
+| The tests of an upgrade that need the program of 0.3.0 | Passed, with their one expected failure |
+| `scripts/promises --seed 90210`, 100 scenarios, 26 at once on 14 cores | **Eleven promises broke within the documents' conditions,** as below. P19 and P29, which broke at `5bd9af3d`, held. The judge missed one planted breach of 112, `p101_step_left_out` |
+
+| Promises | Scenario | What is known |
+|---|---|---|
+| P13, P135 | `crowded-servers`, twice | The answers that were read are a witness's 503 "cannot tell" in its first second, for epochs that it had served. The judge counts that as forgetting. No reading was lost |
+| P25 | That and two others | A starting witness's `/v1/reaches` differs from the others'. The field was not traced |
+| P7, P21 to P24, P26, P114 | `crowded-servers` | One missed epoch and refusals, just after seven servers of 258 reaches had started. A rerun with five scenarios at once had none of these |
+| P59 | That rerun only | A starting dam's age was too high in six polls. Not traced |
+| P79 | Four scenarios with wrong clocks | In three, the sampled report is the trace's row at the station's false time, under its true epoch. A trace is replayed by the wall clock, as no river is, and the record's dating by the boot clock now shows that. One report, 14 mm off, was not traced |
+
+The judge and its rig were not changed, so `scripts/promises` exits with a failure. Not run: the `full` campaign, the mutations of `scripts/safeguards`, the ARM builds, and the packages' tests on the final code.
+
 ## The judges
 
 - The simulator's judge no longer lets a level be 100 mm off beside slow honest stations. `promises/` no longer excuses a blank `fleet` after a resize, or secrets that a station keeps past a closing.

@@ -705,4 +705,4 @@ Of the `full` tier, `basin-60-epochs` started its 967 processes, and was stopped
 
 ## The release
 
-[The last check](the-last-check.md) has the runs on 1fda6392, with seeds 7411 to 7413.
+[The last check](the-last-check.md) has the runs on 1fda6392, with seeds 7411 to 7413. [The checks of 0.4.0](checks-of-0-4-0.md#runs-after-the-last-fixes-to-the-core) have those with seeds 8101 and 90210.
